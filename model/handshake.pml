@@ -1,5 +1,5 @@
 /*
- * The recovery handshake with incarnations (internal/storage/shard: handshake.go, recovery.go and
+ * The recovery handshake with incarnations (internal/storage/multiraft: handshake.go, recovery.go and
  * incarnation.go). Run model/check-handshake.
  *
  * One voter has two processes. OLD may run for ever, and never learns that it is superseded. NEW

@@ -13,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
@@ -24,7 +25,7 @@ func TestContentSavedAfterResumeStaysForDanglingLinks(t *testing.T) {
 		coordinator, paths := cluster.Nodes[0], make([]string, filesPerPrefix)
 		for index := range paths {
 			paths[index] = fmt.Sprintf("a/%d", index)
-			header := shard.Header{
+			header := fsm.Header{
 				Key: shard.Key(paths[index]), ID: core.NewID[core.CommandID](), Epoch: coordinator.Endpoint.Epochs().Now(),
 			}
 			file := core.File{

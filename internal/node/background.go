@@ -5,12 +5,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/background/retention"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // listLeaderTasks returns the tasks that start on the leader of every shard.
-func (n *Node) listLeaderTasks() []shard.Task {
-	tasks := []shard.Task{
+func (n *Node) listLeaderTasks() []multiraft.Task {
+	tasks := []multiraft.Task{
 		balance.NewTask(n.Mirror, n.Control, n.config.Balance),
 		retention.NewTask(n.Mirror, n.Volume),
 		n.Fsck.NewTask(n.Mirror, n.Control, n.Maintenance),

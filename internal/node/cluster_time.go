@@ -6,6 +6,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -59,6 +60,6 @@ func (n *Node) trackClusterTime(ctx context.Context) {
 }
 
 // startShardTime is a Task. After a restart, a leader would otherwise answer with the time of its last command.
-func startShardTime(ctx context.Context, leader *shard.Leader) {
+func startShardTime(ctx context.Context, leader *multiraft.Leader) {
 	_, _ = leader.ReadQuorumTime(ctx) // It fails only with the leadership.
 }

@@ -5,7 +5,7 @@ package node
 import (
 	"github.com/tinylib/msgp/msgp"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -77,7 +77,7 @@ func (z *declareLostRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Plan = nil
 		} else {
 			if z.Plan == nil {
-				z.Plan = new(shard.RecoveryPlan)
+				z.Plan = new(multiraft.RecoveryPlan)
 			}
 			bts, err = z.Plan.UnmarshalMsg(bts)
 			if err != nil {

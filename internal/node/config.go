@@ -14,7 +14,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // DefaultEpochInterval is the default of Config.EpochInterval.
@@ -36,7 +36,7 @@ type Config struct {
 	// MeasureSchedulingDelay is that of health.Config. It is nil under a simulated clock.
 	MeasureSchedulingDelay func() time.Duration
 	// NewFrontEndTask, if not nil, returns work of the layers above that starts on the leader of every shard.
-	NewFrontEndTask func(*Node) shard.Task
+	NewFrontEndTask func(*Node) multiraft.Task
 
 	// Address is the advertised peer address, and Endpoint the advertised client URL.
 	Address       string
@@ -59,7 +59,7 @@ type Config struct {
 
 	// These hold the tunables of each layer. Open sets their dependencies.
 	Database    database.Config
-	Shard       shard.Config
+	Shard       multiraft.Config
 	Blob        blob.Config
 	Content     content.Config
 	Maintenance maintenance.Config

@@ -13,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -126,7 +127,7 @@ func (n *Node) checkBlobsUnlisted(ctx context.Context, id core.NodeID) error {
 }
 
 // completeRemovals is the control leader's task for steps 2 and 3.
-func (n *Node) completeRemovals(ctx context.Context, leader *shard.Leader) {
+func (n *Node) completeRemovals(ctx context.Context, leader *multiraft.Leader) {
 	for isRetired := map[core.NodeID]bool{}; ctx.Err() == nil; {
 		members, changed := n.Mirror.ListMembers()
 		err := n.retireMembers(ctx, members, isRetired)

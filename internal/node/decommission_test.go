@@ -18,6 +18,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
@@ -168,7 +169,7 @@ func TestLinkToRetiredNodesKeepsTheOldFile(t *testing.T) {
 		require.NoError(t, client.InstallProtections(t.Context(), getPolicies, ""))
 
 		data := []byte("replacement")
-		header := shard.Header{Key: "a/9", ID: core.NewID[core.CommandID](), Epoch: staying.Endpoint.Epochs().Now()}
+		header := fsm.Header{Key: "a/9", ID: core.NewID[core.CommandID](), Epoch: staying.Endpoint.Epochs().Now()}
 		linkBlobs := func(evidence namespace.Evidence) error {
 			file := core.File{Fingerprint: sha256.Sum256(data), Size: int64(len(data)), Ref: core.NewID[core.RefID]()}
 			_, err := client.Link(t.Context(), header, file, evidence, core.Precondition{})

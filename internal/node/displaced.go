@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 const displacedCheckInterval = 2 * time.Second
 
 // removeDisplacedMembers is the control leader's task that removes each displaced member once
 // nothing lists it. From then on it does not matter whether its disk still exists.
-func (n *Node) removeDisplacedMembers(ctx context.Context, leader *shard.Leader) {
+func (n *Node) removeDisplacedMembers(ctx context.Context, leader *multiraft.Leader) {
 	for ctx.Err() == nil {
 		members, changed := n.Mirror.ListMembers()
 		var retry <-chan time.Time

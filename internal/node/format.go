@@ -4,7 +4,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // This file declares everything that the package stores or sends.
@@ -36,13 +36,13 @@ type lossList struct {
 }
 
 type inventoryResponse struct {
-	Inventory shard.Inventory
+	Inventory multiraft.Inventory
 }
 
 type declareLostRequest struct {
 	Lost []core.NodeID
 	// Plan is nil in the first round, which only stores the losses and suspends reclamation.
-	Plan       *shard.RecoveryPlan
+	Plan       *multiraft.RecoveryPlan
 	DeclaredBy core.NodeID
 	// CoordinatorAddress is the peer address of DeclaredBy, which the callee's mirror may lack.
 	CoordinatorAddress string

@@ -18,7 +18,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
@@ -29,7 +29,7 @@ func TestHandoversFailNoRequest(t *testing.T) {
 		const roundCount, handoverInterval = 40, 30 * time.Millisecond
 		var isEnabled, isFinished atomic.Bool
 		var handoverCount atomic.Int64
-		handOver := func(ctx context.Context, leader *shard.Leader) {
+		handOver := func(ctx context.Context, leader *multiraft.Leader) {
 			for core.Sleep(ctx, handoverInterval) && !isFinished.Load() {
 				if replicas := leader.GetStatus().Descriptor.Replicas; isEnabled.Load() {
 					leader.TransferLeadership(replicas[rand.IntN(len(replicas))].Node)
@@ -37,7 +37,7 @@ func TestHandoversFailNoRequest(t *testing.T) {
 			}
 			handoverCount.Add(1)
 		}
-		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Shard.Tasks = []shard.Task{handOver} })
+		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Shard.Tasks = []multiraft.Task{handOver} })
 		cluster.Network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond, MaxDelay: 3 * time.Millisecond})
 		handoverCount.Store(0)
 		isEnabled.Store(true)

@@ -16,7 +16,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -60,7 +60,7 @@ func TestSlowHostLosesItsWorkUntilItRecovers(t *testing.T) {
 			recorded, _ := cluster.Nodes[1].Mirror.GetMember(slow.ID())
 			require.Equal(t, isSlow, recorded.IsSlow)
 			require.Equal(t, isSlow, slow.Health.IsSlow())
-			isLeader := func(status shard.Status) bool { return status.IsLeader }
+			isLeader := func(status multiraft.Status) bool { return status.IsLeader }
 			require.Equal(t, !isSlow, slices.ContainsFunc(slow.Shards.ListStatuses(), isLeader))
 			blobCount := slow.Blobs.GetUsage().BlobCount
 			saveContinuously(t, cluster, time.Second)

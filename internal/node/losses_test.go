@@ -18,6 +18,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
@@ -32,7 +33,7 @@ func findRunningNode(cluster *nodetest.Cluster) *node.Node {
 
 // listVoterIndexes describes the first shard of kind.
 func listVoterIndexes(t *testing.T, cluster *nodetest.Cluster, kind shard.Kind) (indexes []int) {
-	descriptor, err := findRunningNode(cluster).Router.Describe(t.Context(), kind, "")
+	descriptor, err := fsm.Describe(t.Context(), findRunningNode(cluster).Router, kind, "")
 	require.NoError(t, err)
 	for _, replica := range descriptor.Replicas {
 		indexes = append(indexes, findNodeIndex(cluster, replica.Node))

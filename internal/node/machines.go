@@ -7,11 +7,11 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // buildMachines returns the state machine of each kind of shard, with the work of its leaders.
-func (n *Node) buildMachines() []*shard.Machine {
+func (n *Node) buildMachines() []multiraft.HostedMachine {
 	namespaceMachine := namespace.NewMachine(namespace.MachineConfig{
 		GetIndexGeneration:  n.getIndexGeneration,
 		Members:             n.Mirror,
@@ -19,8 +19,8 @@ func (n *Node) buildMachines() []*shard.Machine {
 		DeliverAcquisitions: n.Maintenance.DeliverAcquisitions,
 		DeliverReleases:     n.Maintenance.DeliverReleases,
 	})
-	n.quotas.RegisterCollector(namespaceMachine)
-	return []*shard.Machine{
+	n.quotas.RegisterCollector(namespaceMachine.Machine)
+	return []multiraft.HostedMachine{
 		namespaceMachine,
 		index.NewMachine(index.MachineConfig{
 			Tasks:       slices.Concat(n.Maintenance.ListIndexTasks(), n.Repairer.ListTasks()),
@@ -36,6 +36,6 @@ func (n *Node) buildMachines() []*shard.Machine {
 // computeWatermarkLag returns the epochs within the reclaim delay, for which nothing needs the
 // watermark. The namespace raises its floors after the retention of results in any case.
 func (n *Node) computeWatermarkLag() core.Epoch {
-	retention := cmp.Or(n.config.Shard.ResultRetention, shard.DefaultResultRetention)
+	retention := cmp.Or(n.config.Shard.ResultRetention, multiraft.DefaultResultRetention)
 	return core.Epoch(min(max(n.config.Maintenance.ReclaimDelay, 0), retention) / n.Endpoint.Epochs().Interval())
 }

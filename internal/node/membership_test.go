@@ -16,6 +16,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
@@ -51,7 +52,7 @@ func (d heartbeatDelayer) Call(ctx context.Context, address string, request []by
 }
 
 func isControlLeader(member *node.Node) bool {
-	return slices.ContainsFunc(member.Shards.ListStatuses(), func(status shard.Status) bool {
+	return slices.ContainsFunc(member.Shards.ListStatuses(), func(status multiraft.Status) bool {
 		return status.IsLeader && status.Descriptor.Kind == shard.Control
 	})
 }

@@ -28,6 +28,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/quota"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -35,10 +37,10 @@ import (
 type Node struct {
 	// Endpoint is the rpc.Handler that the owner attaches to the transport.
 	Endpoint    *rpc.Endpoint
-	Router      *shard.Router
+	Router      *routing.Router
 	Mirror      *control.Mirror
 	Control     *control.Service
-	Shards      *shard.Store
+	Shards      *multiraft.Store
 	Blobs       *blob.Store
 	Volume      *volume.Volume
 	Fsck        *fsck.Checker
@@ -113,7 +115,7 @@ func (n *Node) openDatabase() (err error) {
 }
 
 func (n *Node) openControl() error {
-	c, shards := &n.config, new(shard.Map)
+	c, shards := &n.config, new(routing.Map)
 	epochs := core.NewEpochClock(cmp.Or(c.EpochInterval, DefaultEpochInterval))
 	stored, err := n.loadIdentity(epochs)
 	if err != nil {
@@ -127,7 +129,7 @@ func (n *Node) openControl() error {
 	if err := n.openVersionGate(); err != nil {
 		return err
 	}
-	n.Router = shard.NewRouter(n.Endpoint, shards)
+	n.Router = routing.NewRouter(n.Endpoint, shards)
 	n.Control = control.NewService(control.Config{
 		Mirror: n.Mirror, Router: n.Router, JoinAddresses: c.JoinAddresses,
 		DeadTimeout: c.DeadTimeout, Logger: c.Logger,
@@ -190,8 +192,8 @@ func (n *Node) openServices() (err error) {
 	c.Shard.HasCurrentMembers, c.Shard.IsExpirySuspended = n.Control.HasLeader, n.Control.IsReclaimSuspended
 	c.Shard.BootID, c.Shard.CheckBootID = c.BootID, contents.CheckBootID
 	c.Shard.Machines = n.buildMachines()
-	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, n.listLeaderTasks(), []shard.Task{startShardTime})
-	if n.Shards, err = shard.Open(c.Shard); err != nil {
+	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, n.listLeaderTasks(), []multiraft.Task{startShardTime})
+	if n.Shards, err = multiraft.Open(c.Shard); err != nil {
 		return err
 	}
 	n.addCloser(n.Shards.Close)
@@ -217,7 +219,7 @@ func (n *Node) addCloser(closeLayer func()) {
 
 func (n *Node) startLoop(loop func(context.Context)) { n.group.Go(func() { loop(n.group.Context()) }) }
 
-func (n *Node) describeNode() (control.Usage, []shard.Status) {
+func (n *Node) describeNode() (control.Usage, []multiraft.Status) {
 	return n.measureUsage(), n.Shards.ListStatuses()
 }
 

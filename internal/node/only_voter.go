@@ -8,7 +8,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 var confirmOnlyVoterMethod = rpc.NewMethod[codec.Empty, codec.Empty]("node.confirm-only-voter")
@@ -26,7 +26,9 @@ func (n *Node) serveConfirmOnlyVoter(context.Context, *codec.Empty) (*codec.Empt
 // ConfirmOnlyVoter asserts that the node's disk is not an old image, so that it leads the shards of which
 // it is the only voter. It returns core.ErrPrecondition if none of them waits.
 func (n *Node) ConfirmOnlyVoter() error {
-	isWaiting := func(status shard.Status) bool { return status.IsRecovering && status.Descriptor.HasOnlyVoter(n.ID()) }
+	isWaiting := func(status multiraft.Status) bool {
+		return status.IsRecovering && status.Descriptor.HasOnlyVoter(n.ID())
+	}
 	if !slices.ContainsFunc(n.Shards.ListStatuses(), isWaiting) {
 		return fmt.Errorf("%w: node %s does not wait as the only voter of a shard", core.ErrPrecondition, n.ID())
 	}

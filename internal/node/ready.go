@@ -11,6 +11,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -101,7 +102,7 @@ func isContiguous(descriptors []shard.Descriptor) bool {
 }
 
 func (n *Node) probeShard(ctx context.Context, known *shard.Descriptor, requiredVoters int) error {
-	descriptor, err := n.Router.Describe(ctx, known.Kind, known.Start)
+	descriptor, err := fsm.Describe(ctx, n.Router, known.Kind, known.Start)
 	if err != nil {
 		return err
 	}

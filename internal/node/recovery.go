@@ -13,7 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 const (
@@ -87,7 +87,7 @@ func (r *forcedRecovery) runRecovery(ctx context.Context) error {
 }
 
 // findSurvivors sets r.survivors, and adds the losses of earlier recoveries to r.lost.
-func (r *forcedRecovery) findSurvivors(ctx context.Context) (*shard.RangeAssessment, error) {
+func (r *forcedRecovery) findSurvivors(ctx context.Context) (*multiraft.RangeAssessment, error) {
 	inventories, _ := r.collectInventories(ctx, r.listMembersExcept(r.lost), suspendTimeout)
 	isNamed := func(id core.NodeID) bool { return slices.Contains(r.lost, id) }
 	r.lost = slices.Concat(r.lost, slices.DeleteFunc(slices.Clone(r.Endpoint.Losses().ListNodes()), isNamed))
@@ -107,7 +107,7 @@ func (r *forcedRecovery) newSilenceError(id core.NodeID) error {
 }
 
 // assessRanges returns core.ErrPrecondition if the recovery cannot continue without a decision of the operator.
-func (r *forcedRecovery) assessRanges(inventories map[core.NodeID]shard.Inventory) (*shard.RangeAssessment, error) {
+func (r *forcedRecovery) assessRanges(inventories map[core.NodeID]multiraft.Inventory) (*multiraft.RangeAssessment, error) {
 	assessment := r.Shards.AssessRanges(inventories, r.listMembersExcept(r.lost), r.lost)
 	if len(assessment.RequiredNodes) > 0 {
 		return nil, r.newSilenceError(assessment.RequiredNodes[0])
@@ -122,7 +122,7 @@ func (r *forcedRecovery) assessRanges(inventories map[core.NodeID]shard.Inventor
 
 // recoverRanges runs rounds until every key has a shard with a quorum. A round may only wait: for an old leader to stop
 // appending, or for a replica that has missed a split to catch up.
-func (r *forcedRecovery) recoverRanges(ctx context.Context, assessment *shard.RangeAssessment) error {
+func (r *forcedRecovery) recoverRanges(ctx context.Context, assessment *multiraft.RangeAssessment) error {
 	for failedCount, progressedAt := 0, time.Now(); ; {
 		restartedCount, err := r.broadcastPlan(ctx, &assessment.Plan, restartTimeout)
 		if err == nil && assessment.IsComplete {
@@ -195,9 +195,9 @@ func callNodes[Request, Response any](
 
 func (n *Node) collectInventories(
 	ctx context.Context, nodes []core.NodeID, timeout time.Duration,
-) (map[core.NodeID]shard.Inventory, error) {
+) (map[core.NodeID]multiraft.Inventory, error) {
 	responses, err := callNodes(ctx, n, nodes, inventoryMethod, &codec.Empty{}, timeout)
-	inventories := map[core.NodeID]shard.Inventory{}
+	inventories := map[core.NodeID]multiraft.Inventory{}
 	for id, response := range responses {
 		inventories[id] = response.Inventory
 	}
@@ -205,7 +205,7 @@ func (n *Node) collectInventories(
 }
 
 func (r *forcedRecovery) broadcastPlan(
-	ctx context.Context, plan *shard.RecoveryPlan, timeout time.Duration,
+	ctx context.Context, plan *multiraft.RecoveryPlan, timeout time.Duration,
 ) (restartedCount int, _ error) {
 	request := &declareLostRequest{Lost: r.lost, Plan: plan, DeclaredBy: r.ID(), CoordinatorAddress: r.config.Address}
 	responses, err := callNodes(ctx, r.Node, r.survivors, declareLostMethod, request, timeout)

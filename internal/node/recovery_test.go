@@ -17,6 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
@@ -84,9 +85,9 @@ func TestForcedRecoveryWaitsForGrowingLogs(t *testing.T) {
 
 func TestForcedRecoveryAsksAVoterThatALaggingSurvivorLacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var namespaceLeader atomic.Pointer[shard.Leader]
+		var namespaceLeader atomic.Pointer[multiraft.Leader]
 		cluster := nodetest.Start(t, 4, func(config *node.Config) {
-			config.Shard.Tasks = []shard.Task{func(_ context.Context, leader *shard.Leader) {
+			config.Shard.Tasks = []multiraft.Task{func(_ context.Context, leader *multiraft.Leader) {
 				if leader.GetStatus().Descriptor.Kind == shard.Namespace {
 					namespaceLeader.Store(leader)
 				}

@@ -23,6 +23,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
@@ -56,10 +57,10 @@ func TestCheckIgnoresTheCachedEntriesOfAnAbandonedRange(t *testing.T) {
 func TestDeposedLeaderLogsNoReclaim(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fingerprint := core.Fingerprint(sha256.Sum256([]byte("a")))
-		var current atomic.Pointer[shard.Leader]
+		var current atomic.Pointer[multiraft.Leader]
 		cluster := nodetest.Start(t, 3, func(config *node.Config) {
 			config.Maintenance.ReclaimDelay = time.Hour
-			config.Shard.Tasks = []shard.Task{func(_ context.Context, leader *shard.Leader) {
+			config.Shard.Tasks = []multiraft.Task{func(_ context.Context, leader *multiraft.Leader) {
 				if keys := leader.GetStatus().Descriptor; keys.Kind == shard.Index && keys.Contains(index.EncodeKey(fingerprint)) {
 					current.Store(leader)
 				}
@@ -123,7 +124,7 @@ func TestLostSideDeletesNoBlobOfASurvivor(t *testing.T) {
 // The test sends the release that a delete on the other side would queue, as a task of its namespace leader.
 func TestLostSideReleasesNoRefOfTheSurvivors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tasks := make(chan shard.Task)
+		tasks := make(chan multiraft.Task)
 		cluster := nodetest.Start(t, 3)
 		saved, err := cluster.Nodes[0].Volume.Put(t.Context(),
 			volume.PutRequest{Target: volume.Target{Path: "a"}, Body: strings.NewReader("a"), Size: 1})
@@ -140,7 +141,7 @@ func TestLostSideReleasesNoRefOfTheSurvivors(t *testing.T) {
 		}
 		for position := 3; position < 6; position++ {
 			require.NoError(t, cluster.StartNode(position, func(config *node.Config) {
-				config.Shard.Tasks = []shard.Task{func(ctx context.Context, leader *shard.Leader) {
+				config.Shard.Tasks = []multiraft.Task{func(ctx context.Context, leader *multiraft.Leader) {
 					if leader.GetStatus().Descriptor.Kind == shard.Namespace {
 						select {
 						case run := <-tasks:
@@ -164,7 +165,7 @@ func TestLostSideReleasesNoRefOfTheSurvivors(t *testing.T) {
 
 		ref := index.Ref{Fingerprint: saved.File.Fingerprint, ID: saved.File.Ref}
 		// The survivor's router stands for one that has learned of the new index shard, and of nothing else.
-		tasks <- func(ctx context.Context, _ *shard.Leader) {
+		tasks <- func(ctx context.Context, _ *multiraft.Leader) {
 			index.NewClient(survivor.Router).ReleaseRefs(ctx, []index.Ref{ref})
 		}
 		time.Sleep(time.Minute)

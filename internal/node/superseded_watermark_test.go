@@ -16,12 +16,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 func leadsFirstNamespaceShard(member *node.Node) bool {
-	return slices.ContainsFunc(member.Shards.ListStatuses(), func(status shard.Status) bool {
+	return slices.ContainsFunc(member.Shards.ListStatuses(), func(status multiraft.Status) bool {
 		return status.Descriptor.Kind == shard.Namespace && status.Descriptor.Start == "" && status.Leader == member.ID()
 	})
 }
@@ -32,7 +34,7 @@ func TestWatermarkOfTheLostSideIsForgotten(t *testing.T) {
 		var nextLeader atomic.Pointer[node.Node]
 		cluster := nodetest.Start(t, 3, func(config *node.Config) {
 			config.Maintenance.ReclaimDelay = time.Hour // so that routine work lags behind the lost side's watermark
-			config.Shard.Tasks = []shard.Task{func(ctx context.Context, leader *shard.Leader) {
+			config.Shard.Tasks = []multiraft.Task{func(ctx context.Context, leader *multiraft.Leader) {
 				for core.Sleep(ctx, time.Second) {
 					if next := nextLeader.Load(); next != nil && leader.GetStatus().Descriptor.Kind == shard.Namespace {
 						leader.TransferLeadership(next.ID())
@@ -70,7 +72,7 @@ func TestWatermarkOfTheLostSideIsForgotten(t *testing.T) {
 		})
 
 		require.NoError(t, collector.GetWatermarkTracker().WaitUntilAbove(t.Context(), epoch))
-		header := shard.Header{Key: "a", ID: core.NewID[core.CommandID](), Epoch: epoch}
+		header := fsm.Header{Key: "a", ID: core.NewID[core.CommandID](), Epoch: epoch}
 		file := core.File{Fingerprint: core.Fingerprint{1}, Size: 1, Ref: core.NewID[core.RefID]()}
 		_, err = namespace.NewClient(collector.Router).Link(t.Context(), header, file, namespace.Evidence{}, core.Precondition{})
 		require.ErrorIs(t, err, core.ErrFenced)

@@ -16,13 +16,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 // linkWithoutEntry creates a link that the index does not learn of, as after a rollback of the index.
 func linkWithoutEntry(t *testing.T, through *node.Node, path string, data []byte) {
-	header := shard.Header{Key: shard.Key(path), ID: core.NewID[core.CommandID](), Epoch: through.Endpoint.Epochs().Now()}
+	header := fsm.Header{Key: shard.Key(path), ID: core.NewID[core.CommandID](), Epoch: through.Endpoint.Epochs().Now()}
 	file := core.File{Fingerprint: sha256.Sum256(data), Size: int64(len(data)), Ref: core.NewID[core.RefID]()}
 	_, err := namespace.NewClient(through.Router).Link(t.Context(), header, file, namespace.Evidence{}, core.Precondition{})
 	require.NoError(t, err)

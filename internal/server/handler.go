@@ -21,6 +21,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/counters"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -28,7 +29,7 @@ import (
 const sweepEpochCount = 6
 
 // isSweepingLeader elects one node of the cluster to sweep.
-func isSweepingLeader(status shard.Status) bool {
+func isSweepingLeader(status multiraft.Status) bool {
 	return status.IsLeader && status.Descriptor.Kind == shard.Namespace &&
 		status.Descriptor.Contains(shard.Key(core.HiddenPrefix))
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
@@ -94,7 +95,7 @@ func visitStartSteps(
 }
 
 // pendingRefPrefix starts the keys of the pending refs of format 1.
-var pendingRefPrefix = []byte{byte(shard.Index), byte(3 | shard.Partitioned | shard.WithID)}
+var pendingRefPrefix = []byte{byte(shard.Index), byte(3 | fsm.Partitioned | fsm.WithID)}
 
 // nodeContents is what a node has once it has started.
 type nodeContents struct {

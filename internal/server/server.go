@@ -20,7 +20,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/transport"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 const (
@@ -95,7 +95,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		logger.Error("fatal storage error", "error", err)
 		os.Exit(1)
 	}
-	config.Node.NewFrontEndTask = func(local *node.Node) shard.Task {
+	config.Node.NewFrontEndTask = func(local *node.Node) multiraft.Task {
 		return oci.NewRetentionTask(local.Volume, local.Mirror, logger)
 	}
 	local, err := openNode(config.Node)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
@@ -40,7 +41,7 @@ func TestSlowSavesNameTheStepAndThePausedPeer(t *testing.T) {
 			})
 		})
 		time.Sleep(2 * time.Second)
-		isSameTerm := slices.ContainsFunc(coordinator.GetReport().Shards, func(status shard.Status) bool {
+		isSameTerm := slices.ContainsFunc(coordinator.GetReport().Shards, func(status multiraft.Status) bool {
 			return status.Descriptor.Kind == shard.Namespace && status.Descriptor.Contains("slow/") &&
 				status.Term == term
 		})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
@@ -28,7 +29,7 @@ const staleQuorumDuration = 8 * time.Second
 func runStaleQuorum(t *testing.T, cluster *testcluster.Cluster, current ...*testcluster.Node) {
 	cluster.StartNodesExcept(current...)
 	time.Sleep(staleQuorumDuration)
-	isWaiting := func(status shard.Status) bool { return len(status.AwaitedNodes) > 0 }
+	isWaiting := func(status multiraft.Status) bool { return len(status.AwaitedNodes) > 0 }
 	hasWaitingReplica := func(node *testcluster.Node) bool {
 		return slices.ContainsFunc(node.GetReport().Shards, isWaiting)
 	}

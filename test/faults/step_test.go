@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
 	"github.com/wutong-build/dedupvol/internal/testsupport/history"
@@ -58,7 +59,7 @@ var (
 func (s suspendedSave) waitForFence() {
 	epoch := s.coordinator.GetReport().Epoch
 	time.Sleep(fenceDelay)
-	isFenced := func(status shard.Status) bool {
+	isFenced := func(status multiraft.Status) bool {
 		descriptor := status.Descriptor
 		return descriptor.Kind == shard.Namespace && descriptor.Contains(shard.Key(s.path)) && status.Floor > epoch
 	}

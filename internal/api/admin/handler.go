@@ -21,7 +21,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
 const maxBodyBytes = 64 << 10
@@ -42,7 +42,7 @@ type Config struct {
 	Operations Operations
 	Control    *control.Service
 	Mirror     *control.Mirror
-	Router     *shard.Router
+	Router     *routing.Router
 	Fsck       *fsck.Checker
 	Volume     api.Volume
 	Logger     *slog.Logger

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
@@ -97,7 +98,7 @@ func checkStatusBesideHungLeader(t *testing.T) (violation error) {
 		f.saveFile("a", "a")
 		time.Sleep(time.Minute)
 		leadsNamespace := func(member *node.Node) bool {
-			return slices.ContainsFunc(member.Shards.ListStatuses(), func(status shard.Status) bool {
+			return slices.ContainsFunc(member.Shards.ListStatuses(), func(status multiraft.Status) bool {
 				return status.IsLeader && status.Descriptor.Kind == shard.Namespace
 			})
 		}

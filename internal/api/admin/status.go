@@ -15,6 +15,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -69,7 +71,7 @@ func (h *Handler) probeLeaders(ctx context.Context, descriptors []shard.Descript
 			continue
 		}
 		calls.Go(func() {
-			_, err := h.config.Router.Describe(ctx, descriptor.Kind, descriptor.Start)
+			_, err := fsm.Describe(ctx, h.config.Router, descriptor.Kind, descriptor.Start)
 			hasAnswered[index] = err == nil
 		})
 	}
@@ -177,7 +179,7 @@ func isAlive(node *schema.Node) bool {
 	return node != nil && node.Liveness == core.Alive.String()
 }
 
-func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
+func (b *statusBuilder) addReport(report *control.Report, shards *routing.Map) {
 	node, usage := b.nodes[report.Node], report.Usage
 	if node == nil {
 		return

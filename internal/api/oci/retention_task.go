@@ -11,6 +11,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -50,8 +51,8 @@ func (r repository) isGovernedBy(rule *core.Policy, policies core.Policies) bool
 
 // NewRetentionTask returns the Task that applies the retention rules to the repositories whose manifests
 // start in the shard that it leads.
-func NewRetentionTask(volume api.Volume, policies PolicySource, logger *slog.Logger) shard.Task {
-	return func(ctx context.Context, leader *shard.Leader) {
+func NewRetentionTask(volume api.Volume, policies PolicySource, logger *slog.Logger) multiraft.Task {
+	return func(ctx context.Context, leader *multiraft.Leader) {
 		if leader.GetStatus().Descriptor.Kind != shard.Namespace {
 			return
 		}
@@ -67,7 +68,7 @@ func NewRetentionTask(volume api.Volume, policies PolicySource, logger *slog.Log
 type retentionTask struct {
 	volume api.Volume
 	source PolicySource
-	leader *shard.Leader
+	leader *multiraft.Leader
 	logger *slog.Logger
 
 	// dueTimes holds the time of the next pass for each of policies.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/service/control"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // The number of voters of a shard, if the cluster has that many hosts.
@@ -43,14 +43,14 @@ type Thresholds struct {
 }
 
 // NewTask returns the Task that runs on the leader of every shard.
-func NewTask(mirror *control.Mirror, service *control.Service, thresholds Thresholds) shard.Task {
+func NewTask(mirror *control.Mirror, service *control.Service, thresholds Thresholds) multiraft.Task {
 	thresholds.SplitRows = cmp.Or(thresholds.SplitRows, DefaultSplitRows)
 	thresholds.SplitRate = cmp.Or(thresholds.SplitRate, DefaultSplitRate)
 	thresholds.LargeClusterHosts = cmp.Or(thresholds.LargeClusterHosts, DefaultLargeClusterHosts)
 	thresholds.CheckInterval = cmp.Or(thresholds.CheckInterval, 10*time.Second)
 	thresholds.LearnerTimeout = cmp.Or(thresholds.LearnerTimeout, time.Minute)
 	summaries := new(summaryCache)
-	return func(ctx context.Context, leader *shard.Leader) {
+	return func(ctx context.Context, leader *multiraft.Leader) {
 		t := &task{
 			Thresholds: thresholds, mirror: mirror, leader: leader, unpublished: make(chan control.DirectoryEntry, 1),
 			resizer:   resizePlanner{Thresholds: thresholds, operationCount: leader.GetLoad().OperationCount},

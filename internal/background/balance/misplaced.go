@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // ListMisplacedShards returns the shards with two voters on one host, and those with a voter that
 // their leader will move to a zone with fewer.
-func ListMisplacedShards(members core.Membership, shards *shard.Map) (misplaced []shard.Descriptor) {
+func ListMisplacedShards(members core.Membership, shards *routing.Map) (misplaced []shard.Descriptor) {
 	candidatesByZone := map[string][]core.Member{}
 	all, _ := members.ListMembers()
 	for _, member := range all {

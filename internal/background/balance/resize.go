@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -32,7 +33,7 @@ func ListInitialSplitKeys() map[shard.Kind][]shard.Key {
 type measurement struct {
 	descriptor shard.Descriptor
 	rowCount   int64
-	load       shard.Load
+	load       multiraft.Load
 	elapsed    time.Duration
 	// hasSpareHost means that the cluster has more hosts than busy shards of this kind. Beyond
 	// that, a split only makes the batches of each node smaller.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -47,7 +48,7 @@ func TestPlanResize(t *testing.T) {
 		planner := resizePlanner{Thresholds: Thresholds{SplitRows: 10_000, SplitRate: 1000}}
 		var actual resize
 		for interval := 0; interval < 10 && actual == (resize{}); interval++ {
-			load := shard.Load{OperationCount: test.rate * int64(interval+1)}
+			load := multiraft.Load{OperationCount: test.rate * int64(interval+1)}
 			for sample := 0; sample < 100 && test.getBuild != nil; sample++ {
 				load.RecentKeys = append(load.RecentKeys,
 					shard.Key(fmt.Sprintf("builds/%04d", test.getBuild(interval, sample))))

@@ -3,6 +3,7 @@ package balance
 import (
 	"math"
 
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -20,7 +21,7 @@ type retainedRowCounter struct {
 // adjustResize returns planned, which ignores the retained rows, with the split that they need and without a merge
 // that they forbid. Both directions count them, so no half of a split merges back.
 func (c *retainedRowCounter) adjustResize(
-	leader *shard.Leader, planner *resizePlanner, m *measurement, planned resize,
+	leader *multiraft.Leader, planner *resizePlanner, m *measurement, planned resize,
 ) (resize, error) {
 	if m.descriptor.Kind != shard.Namespace || planned.splitKey != "" || planned.splitsAtMedian {
 		return planned, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -25,7 +26,7 @@ const (
 type task struct {
 	Thresholds
 	mirror    *control.Mirror
-	leader    *shard.Leader
+	leader    *multiraft.Leader
 	summaries *summaryCache
 	// unpublished holds the newest entry that the directory lacks.
 	unpublished chan control.DirectoryEntry

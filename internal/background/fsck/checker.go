@@ -20,12 +20,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
 // Config holds the dependencies of a Checker.
 type Config struct {
-	Router      *shard.Router
+	Router      *routing.Router
 	Blobs       *blob.Store
 	Members     core.Membership
 	GetTopology func() *redundancy.Topology

@@ -20,6 +20,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/service/refsum"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -67,8 +68,8 @@ func TestSumsOfIntactMetadataSelectNothing(t *testing.T) {
 		f, refs := newLinkedFixture(t)
 		router := f.Nodes[0].Router
 		futureEpoch := router.Endpoint().Epochs().Now() + 100
-		linkSum, linkErr := router.CollectSum(t.Context(), shard.Namespace, futureEpoch)
-		refSum, refErr := router.CollectSum(t.Context(), shard.Index, futureEpoch)
+		linkSum, linkErr := fsm.CollectSum(t.Context(), router, shard.Namespace, futureEpoch)
+		refSum, refErr := fsm.CollectSum(t.Context(), router, shard.Index, futureEpoch)
 		require.NoError(t, errors.Join(linkErr, refErr))
 		scannedSum := namespace.RefScanner.ComputeSums(t.Context(), router, 1, f.failOnError)[0]
 		require.Equal(t, []uint64{scannedSum, scannedSum}, []uint64{linkSum, refSum})

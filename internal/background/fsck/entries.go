@@ -13,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -51,7 +52,7 @@ func (a *audit) checkEntries(ctx context.Context) error {
 // probeEntries returns the intact blobs of entries, and the version of each entry that they belong to. An encoding, a
 // move or a reclamation may delete a blob after the read of its entry, so a blob is absent only if it is still listed.
 func (a *audit) probeEntries(
-	ctx context.Context, entries []shard.Record[index.Entry],
+	ctx context.Context, entries []fsm.Record[index.Entry],
 ) (probed map[core.Fingerprint]*index.Entry, isIntact map[core.BlobID]bool, _ error) {
 	probed, isIntact = map[core.Fingerprint]*index.Entry{}, map[core.BlobID]bool{}
 	var pending []core.Fingerprint

@@ -10,6 +10,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -26,8 +28,8 @@ const (
 // NewTask returns the Task that audits the metadata on the schedule of upkeep.ScheduleAudits. It looks for the
 // damage that nothing repairs, DanglingLinks and WrongRefCounts, and keeps the first damaged key of each shard in
 // the control state, where the status finds it. It also releases OrphanedRefs.
-func (c *Checker) NewTask(mirror *control.Mirror, service *control.Service, upkeep *maintenance.Service) shard.Task {
-	return func(ctx context.Context, leader *shard.Leader) {
+func (c *Checker) NewTask(mirror *control.Mirror, service *control.Service, upkeep *maintenance.Service) multiraft.Task {
+	return func(ctx context.Context, leader *multiraft.Leader) {
 		t := &task{Checker: c, mirror: mirror, control: service, maintenance: upkeep, leader: leader}
 		if t.kind = leader.GetStatus().Descriptor.Kind; t.kind == shard.Control {
 			return
@@ -60,7 +62,7 @@ type task struct {
 	mirror      *control.Mirror
 	control     *control.Service
 	maintenance *maintenance.Service
-	leader      *shard.Leader
+	leader      *multiraft.Leader
 	kind        shard.Kind
 	// auditedImbalance is the refsum.MeasureImbalance from before the last compareRefs.
 	auditedImbalance uint64
@@ -130,13 +132,13 @@ func (t *task) findDamage(ctx context.Context, first shard.Key) (shard.Key, erro
 // checkPage returns the damaged keys of one page in order, and the start of the next page or "".
 func (t *task) checkPage(ctx context.Context, first shard.Key) (damaged []shard.Key, next shard.Key, err error) {
 	if t.kind == shard.Index {
-		err = t.leader.Read(func(reader *shard.Reader) {
+		err = t.leader.Read(func(reader *fsm.Reader) {
 			damaged, next = index.FindWrongRefCounts(reader, first, pageSize)
 		})
 		return damaged, next, err
 	}
-	var links []shard.Record[core.File]
-	err = t.leader.Read(func(reader *shard.Reader) { links, next = namespace.ReadLinks(reader, first, pageSize) })
+	var links []fsm.Record[core.File]
+	err = t.leader.Read(func(reader *fsm.Reader) { links, next = namespace.ReadLinks(reader, first, pageSize) })
 	if err != nil {
 		return nil, "", err
 	}

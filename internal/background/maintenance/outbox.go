@@ -10,6 +10,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -17,7 +19,7 @@ import (
 const deliveryTimeout = 3 * time.Second
 
 // DeliverAcquisitions is the shard.Delivery of namespace.Acquisitions.
-func (s *Service) DeliverAcquisitions(ctx context.Context, rows []shard.Record[namespace.Acquisition]) []bool {
+func (s *Service) DeliverAcquisitions(ctx context.Context, rows []fsm.Record[namespace.Acquisition]) []bool {
 	acquisitions := make([]index.Acquisition, len(rows))
 	for position, row := range rows {
 		ref := index.Ref{
@@ -29,7 +31,7 @@ func (s *Service) DeliverAcquisitions(ctx context.Context, rows []shard.Record[n
 }
 
 // DeliverReleases is the shard.Delivery of namespace.Releases.
-func (s *Service) DeliverReleases(ctx context.Context, rows []shard.Record[namespace.Release]) []bool {
+func (s *Service) DeliverReleases(ctx context.Context, rows []fsm.Record[namespace.Release]) []bool {
 	refs := make([]index.Ref, len(rows))
 	for position, row := range rows {
 		refs[position] = index.Ref{Fingerprint: row.Value.Fingerprint, ID: row.ID, Epoch: row.Value.Epoch}
@@ -61,7 +63,7 @@ func deliverToIndex[Item interface{ GetKey() shard.Key }](
 		}
 		failed := findShard(selected[rank])
 		s.failingShards.recordFailure(ctx, failed.ID, func() bool {
-			_, err := s.config.Router.Describe(ctx, shard.Index, failed.Start)
+			_, err := fsm.Describe(ctx, s.config.Router, shard.Index, failed.Start)
 			return err == nil
 		})
 	}
@@ -69,15 +71,15 @@ func deliverToIndex[Item interface{ GetKey() shard.Key }](
 }
 
 // runDeletions is the Task that delivers index.Deletions.
-func (s *Service) runDeletions(ctx context.Context, leader *shard.Leader) {
-	index.Deletions.NewTask(func(ctx context.Context, rows []shard.Record[core.NodeID]) []bool {
+func (s *Service) runDeletions(ctx context.Context, leader *multiraft.Leader) {
+	multiraft.NewOutboxTask(index.Deletions, func(ctx context.Context, rows []fsm.Record[core.NodeID]) []bool {
 		return s.deliverDeletions(ctx, rows, leader.GetStatus().Descriptor.Generation)
 	})(ctx, leader)
 }
 
 // deliverDeletions performs the index's outbox rows, by blob ID (safety rule 6). The rows for a node
 // that is down wait until it returns or is removed.
-func (s *Service) deliverDeletions(ctx context.Context, rows []shard.Record[core.NodeID], generation uint64) []bool {
+func (s *Service) deliverDeletions(ctx context.Context, rows []fsm.Record[core.NodeID], generation uint64) []bool {
 	if s.config.IsReclaimSuspended() {
 		return nil
 	}
@@ -108,7 +110,7 @@ func (s *Service) deliverDeletions(ctx context.Context, rows []shard.Record[core
 
 // findNeededDeletions reports the rows that must wait, because their content has refs and its hosts confirm too few
 // of the listed blobs. A row can be days old. Its node restores the content in its audit (last_copy.go).
-func (s *Service) findNeededDeletions(ctx context.Context, rows []shard.Record[core.NodeID]) []bool {
+func (s *Service) findNeededDeletions(ctx context.Context, rows []fsm.Record[core.NodeID]) []bool {
 	var fingerprints []core.Fingerprint
 	var positions []int
 	mayBeNeeded := make([]bool, len(rows))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/index"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // measurementSpacing is the time between two measurements of a shard, as a multiple of the duration
@@ -17,7 +17,7 @@ const measurementSpacing = 200
 func (s *Service) GetReclaimableBytes() int64 { return s.reclaimableBytes.Load() }
 
 // measureReclaimableBytes is the task that keeps an index shard's part of GetReclaimableBytes current.
-func (s *Service) measureReclaimableBytes(ctx context.Context, leader *shard.Leader) {
+func (s *Service) measureReclaimableBytes(ctx context.Context, leader *multiraft.Leader) {
 	var reportedBytes int64
 	for ctx.Err() == nil {
 		changed, start := leader.Changed(), time.Now()

@@ -9,7 +9,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
 // ResolveRefs releases the refs that no link names or can come to name, and returns the linked ones.
@@ -81,7 +82,7 @@ func (s *Service) releaseOrphanedRefs(ctx context.Context) error {
 }
 
 // ListLinkedRefs returns the refs that links name.
-func ListLinkedRefs(links []shard.Record[core.File]) (refs []index.Ref) {
+func ListLinkedRefs(links []fsm.Record[core.File]) (refs []index.Ref) {
 	for _, link := range links {
 		if file := &link.Value; file.Size > 0 {
 			refs = append(refs, index.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: core.Path(link.Key)})
@@ -91,7 +92,7 @@ func ListLinkedRefs(links []shard.Record[core.File]) (refs []index.Ref) {
 }
 
 // FindDanglingRefs returns those of refs that a link names, that the index lacks, and that no outbox will deliver.
-func FindDanglingRefs(ctx context.Context, router *shard.Router, refs []index.Ref) ([]index.Ref, error) {
+func FindDanglingRefs(ctx context.Context, router *routing.Router, refs []index.Ref) ([]index.Ref, error) {
 	// An acquisition may be delivered during the first round. The second finds its ref.
 	for range 2 {
 		missing, err := index.NewClient(router).FindMissingRefs(ctx, refs)
@@ -106,7 +107,7 @@ func FindDanglingRefs(ctx context.Context, router *shard.Router, refs []index.Re
 }
 
 // selectAcquiredRefs returns those of refs that a link names and whose acquisition is not queued.
-func selectAcquiredRefs(ctx context.Context, router *shard.Router, refs []index.Ref) (acquired []index.Ref, _ error) {
+func selectAcquiredRefs(ctx context.Context, router *routing.Router, refs []index.Ref) (acquired []index.Ref, _ error) {
 	paths, ids := make([]core.Path, len(refs)), make([]core.RefID, len(refs))
 	for position, ref := range refs {
 		paths[position], ids[position] = ref.Path, ref.ID

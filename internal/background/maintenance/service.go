@@ -24,6 +24,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -38,7 +40,7 @@ const (
 // Config configures a Service.
 type Config struct {
 	DB        *pebble.DB
-	Router    *shard.Router
+	Router    *routing.Router
 	Blobs     *blob.Store
 	Content   *content.Service
 	Members   core.Membership
@@ -108,8 +110,8 @@ func New(config Config) *Service {
 }
 
 // ListIndexTasks returns the tasks of an index leader.
-func (s *Service) ListIndexTasks() []shard.Task {
-	return []shard.Task{
+func (s *Service) ListIndexTasks() []multiraft.Task {
+	return []multiraft.Task{
 		s.runDeletions,
 		index.NewPendingRefTask(s.ResolveRefs),
 		index.NewReclaimTask(s.config.Watermark, s.getReclaimEpoch),

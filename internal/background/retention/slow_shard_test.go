@@ -14,6 +14,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
@@ -40,7 +41,7 @@ func TestSlowReaderRecordsAReadAfterTheAnswerOfASlowShard(t *testing.T) {
 		// findPaths returns the paths and the descriptor of the first shard that has, or lacks, a replica on reader.
 		findPaths := func(hasReplica bool) ([]core.Path, shard.Descriptor) {
 			for _, path := range paths {
-				descriptor, err := reader.Router.Describe(t.Context(), shard.Namespace, shard.Key(path))
+				descriptor, err := fsm.Describe(t.Context(), reader.Router, shard.Namespace, shard.Key(path))
 				require.NoError(t, err)
 				shardPaths := slices.DeleteFunc(slices.Clone(paths), func(other core.Path) bool {
 					return !descriptor.Contains(shard.Key(other))

@@ -13,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -30,8 +31,8 @@ const (
 var errRulesChanged = errors.New("the retention rules changed during a scan")
 
 // NewTask returns the Task that applies the rules in mirror to the namespace shard that it leads.
-func NewTask(mirror *control.Mirror, files *volume.Volume) shard.Task {
-	return func(ctx context.Context, leader *shard.Leader) {
+func NewTask(mirror *control.Mirror, files *volume.Volume) multiraft.Task {
+	return func(ctx context.Context, leader *multiraft.Leader) {
 		if leader.GetStatus().Descriptor.Kind != shard.Namespace {
 			return
 		}
@@ -49,7 +50,7 @@ func NewTask(mirror *control.Mirror, files *volume.Volume) shard.Task {
 type task struct {
 	mirror  *control.Mirror
 	files   *volume.Volume
-	leader  *shard.Leader
+	leader  *multiraft.Leader
 	limiter *rate.Limiter
 
 	// dueTimes holds the time of the next scan for each of rules, while the shard ends at end.

@@ -16,7 +16,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -46,7 +46,7 @@ func (p pausedPolicies) ListPolicies() core.Policies {
 // startSimulatedCluster is startCluster for a synctest bubble. Its retention rules delete images too.
 func startSimulatedCluster(t *testing.T) testCluster {
 	cluster := nodetest.Start(t, 3, func(config *node.Config) {
-		config.NewFrontEndTask = func(local *node.Node) shard.Task {
+		config.NewFrontEndTask = func(local *node.Node) multiraft.Task {
 			return oci.NewRetentionTask(local.Volume, pausedPolicies{local.Mirror}, slog.New(slog.DiscardHandler))
 		}
 	})

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // retryInterval separates the passes over repairs that have failed.
@@ -103,7 +103,7 @@ func listDepartingNodes(members []core.Member) (lost, draining []core.NodeID) {
 
 // evacuateNodes is the task that replaces the blobs on dead, draining and removed nodes. A
 // draining node still serves its blobs, so they come last.
-func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
+func (r *Repairer) evacuateNodes(ctx context.Context, leader *multiraft.Leader) {
 	queued := &contribution{total: &r.Progress.QueuedCount}
 	degradedShards := &contribution{total: &r.Progress.DegradedShardCount}
 	defer queued.setValue(0)

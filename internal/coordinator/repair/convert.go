@@ -16,6 +16,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -36,7 +38,7 @@ const recodingSlotBytes = 4 << 20
 // content, popular content and a change of the cluster's size are all the same case.
 type converter struct {
 	*Repairer
-	leader *shard.Leader
+	leader *multiraft.Leader
 	// isRecoding selects the entries whose code can still be placed. They are safe already, so they get their
 	// own slots.
 	isRecoding bool
@@ -49,12 +51,12 @@ type converter struct {
 
 // convertReplicas is the task that encodes replicated content or changes its number of replicas, and
 // replaces the codes for which the hosts or the zones no longer suffice.
-func (r *Repairer) convertReplicas(ctx context.Context, leader *shard.Leader) {
+func (r *Repairer) convertReplicas(ctx context.Context, leader *multiraft.Leader) {
 	(&converter{Repairer: r, leader: leader, slots: r.encodingSlots}).runPasses(ctx)
 }
 
 // convertCodes is the task that widens codes.
-func (r *Repairer) convertCodes(ctx context.Context, leader *shard.Leader) {
+func (r *Repairer) convertCodes(ctx context.Context, leader *multiraft.Leader) {
 	(&converter{Repairer: r, leader: leader, slots: r.recodingSlots, isRecoding: true}).runPasses(ctx)
 }
 
@@ -68,7 +70,7 @@ func (c *converter) runPasses(ctx context.Context) {
 			return c.isConversionObsolete(ctx, fingerprint)
 		})
 		var classes []redundancy.Class
-		err := c.leader.Read(func(reader *shard.Reader) { classes = index.ListClasses(reader) })
+		err := c.leader.Read(func(reader *fsm.Reader) { classes = index.ListClasses(reader) })
 		classes = slices.DeleteFunc(classes, func(class redundancy.Class) bool { return !c.needsConversion(class) })
 		cursors := c.cursors
 		c.cursors = map[redundancy.Class]shard.Key{}
@@ -106,7 +108,7 @@ func (c *converter) convertClass(ctx context.Context, class redundancy.Class, ne
 			break
 		}
 		var page []core.Content
-		err := c.leader.Read(func(reader *shard.Reader) { page, next = index.ReadClass(reader, class, next, dueEpoch) })
+		err := c.leader.Read(func(reader *fsm.Reader) { page, next = index.ReadClass(reader, class, next, dueEpoch) })
 		if err != nil {
 			return err
 		}

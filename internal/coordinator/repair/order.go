@@ -12,7 +12,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 const (
@@ -53,10 +54,10 @@ func countCandidates(batches []batch) (count int) {
 }
 
 // listContentOnNodes returns the content of the leader's shard that has a blob on one of nodes.
-func (r *Repairer) listContentOnNodes(ctx context.Context, leader *shard.Leader, nodes []core.NodeID) ([]batch, error) {
+func (r *Repairer) listContentOnNodes(ctx context.Context, leader *multiraft.Leader, nodes []core.NodeID) ([]batch, error) {
 	var candidates []candidate
 	topology := r.GetTopology()
-	err := leader.Read(func(reader *shard.Reader) {
+	err := leader.Read(func(reader *fsm.Reader) {
 		for fingerprint, entry := range index.ScanEntriesOnNodes(reader, nodes) {
 			candidates = append(candidates, r.newCandidate(topology, fingerprint, entry, nodes))
 		}

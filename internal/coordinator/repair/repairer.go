@@ -20,7 +20,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
 const (
@@ -33,7 +34,7 @@ const (
 
 // Config holds the dependencies of a Repairer.
 type Config struct {
-	Router  *shard.Router
+	Router  *routing.Router
 	Content *content.Service
 	Members core.Membership
 	Logger  *slog.Logger
@@ -82,8 +83,8 @@ func New(config Config) *Repairer {
 }
 
 // ListTasks returns the tasks of an index leader.
-func (r *Repairer) ListTasks() []shard.Task {
-	return []shard.Task{
+func (r *Repairer) ListTasks() []multiraft.Task {
+	return []multiraft.Task{
 		r.runUrgentJobs, r.evacuateNodes, r.repairRequested, r.convertReplicas, r.convertCodes, r.watchHealth,
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/index"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // maxRetriedRequests bounds the requests of one shard that retry from memory. Further ones that
@@ -29,7 +29,7 @@ type requestWorker struct {
 }
 
 // repairRequested is the task that empties the index's repair queue.
-func (r *Repairer) repairRequested(ctx context.Context, leader *shard.Leader) {
+func (r *Repairer) repairRequested(ctx context.Context, leader *multiraft.Leader) {
 	worker := &requestWorker{Repairer: r, warning: rate.Sometimes{Interval: retryInterval}}
 	defer worker.running.Wait()
 	// The requests of a failed disk share seeks only if a whole pass is ordered together.

@@ -8,6 +8,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -51,7 +53,7 @@ func (r *Repairer) GetHealth() redundancy.Health {
 }
 
 // watchHealth is the task that keeps an index shard's part of GetHealth current.
-func (r *Repairer) watchHealth(ctx context.Context, leader *shard.Leader) {
+func (r *Repairer) watchHealth(ctx context.Context, leader *multiraft.Leader) {
 	defer r.measurements.Delete(leader)
 	// Until the first measurement, the shard must not pass for converged.
 	unmeasured := measurement{Health: redundancy.NewHealth()}
@@ -71,7 +73,7 @@ func (r *Repairer) watchHealth(ctx context.Context, leader *shard.Leader) {
 		}
 		start, topology := time.Now(), r.GetTopology()
 		var measured measurement
-		if leader.Read(func(reader *shard.Reader) { measured = measureShard(reader, topology) }) == nil {
+		if leader.Read(func(reader *fsm.Reader) { measured = measureShard(reader, topology) }) == nil {
 			r.measurements.Store(leader, measured)
 		}
 		core.Sleep(ctx, max(minMeasurementInterval, measurementSpacing*time.Since(start)))
@@ -80,7 +82,7 @@ func (r *Repairer) watchHealth(ctx context.Context, leader *shard.Leader) {
 }
 
 // measureShard reads one row for each class, the queued rows, and entries only while a node is down.
-func measureShard(reader *shard.Reader, topology *redundancy.Topology) measurement {
+func measureShard(reader *fsm.Reader, topology *redundancy.Topology) measurement {
 	measured := measurement{Health: redundancy.NewHealth(), downNodes: topology.ListNodes(isDown)}
 	measured.drainedNodes = topology.ListNodes(func(member core.Member) bool {
 		return member.Role != core.Active && !isDown(member) && !index.ListsNode(reader, member.ID)

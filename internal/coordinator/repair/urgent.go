@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // pollTimeout bounds one query for a running repair. The caller asks again.
@@ -47,7 +47,7 @@ func (r *Repairer) PollRepair(ctx context.Context, fingerprint core.Fingerprint)
 }
 
 // runUrgentJobs is the task that runs the jobs of PollRepair.
-func (r *Repairer) runUrgentJobs(ctx context.Context, _ *shard.Leader) {
+func (r *Repairer) runUrgentJobs(ctx context.Context, _ *multiraft.Leader) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	for {

@@ -12,12 +12,13 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
 func leadsContent(member *node.Node, data []byte) bool {
-	return slices.ContainsFunc(member.Shards.ListStatuses(), func(status shard.Status) bool {
+	return slices.ContainsFunc(member.Shards.ListStatuses(), func(status multiraft.Status) bool {
 		return status.IsLeader && status.Descriptor.Kind == shard.Index &&
 			status.Descriptor.Contains(index.EncodeKey(sha256.Sum256(data)))
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -104,7 +105,7 @@ func (v *Volume) screenUnlinks(ctx context.Context, calls []*pathCall[unlink]) (
 			remaining = append(remaining, call)
 		} else {
 			screened = append(screened, call)
-			checks = append(checks, namespace.UnlinkCall{Header: shard.Header{Key: key}, Request: call.state.Precondition})
+			checks = append(checks, namespace.UnlinkCall{Header: fsm.Header{Key: key}, Request: call.state.Precondition})
 		}
 	}
 	for rank, err := range v.namespace.CheckUnlinks(ctx, checks) {

@@ -10,6 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/platform/tracing"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -113,14 +114,14 @@ func (c *pathCall[State]) getQueueTime() time.Time { return c.queuedAt }
 // pathQueue lets the concurrent requests of a node share their calls to each namespace shard. A call starts after all
 // its operations were queued, so it is linearizable for each of them.
 type pathQueue[State any] struct {
-	shards *shard.Map
+	shards *routing.Map
 	queue  *batching.Queue[shard.ID, *pathCall[State]]
 }
 
 // newPathQueue takes the name of the step in traces, and the function that makes the call and stores the result in the
 // state of each operation.
 func newPathQueue[State any](
-	shards *shard.Map, name string, send func(context.Context, []*pathCall[State]),
+	shards *routing.Map, name string, send func(context.Context, []*pathCall[State]),
 ) pathQueue[State] {
 	return pathQueue[State]{shards, newJobQueue(func(ctx context.Context, _ shard.ID, calls []*pathCall[State]) {
 		send(ctx, calls)

@@ -17,6 +17,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/service/quota"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -26,7 +28,7 @@ const entryCacheSize = 16 << 10
 
 // Config holds the dependencies of a Volume.
 type Config struct {
-	Router    *shard.Router
+	Router    *routing.Router
 	Content   *content.Service
 	Members   core.Membership
 	Clock     core.WallClock
@@ -110,12 +112,12 @@ func (v *Volume) validateIdempotency(idempotency Idempotency) error {
 }
 
 // buildHeader gives all attempts of an operation with an idempotency key the same command ID.
-func (i Idempotency) buildHeader(operation string, path core.Path, epoch core.Epoch) shard.Header {
+func (i Idempotency) buildHeader(operation string, path core.Path, epoch core.Epoch) fsm.Header {
 	if i.Key == "" {
-		return shard.Header{Key: shard.Key(path), Epoch: epoch, ID: core.NewID[core.CommandID]()}
+		return fsm.Header{Key: shard.Key(path), Epoch: epoch, ID: core.NewID[core.CommandID]()}
 	}
 	digest := sha256.Sum256([]byte(operation + ":" + i.Key))
-	return shard.Header{
+	return fsm.Header{
 		Key: shard.Key(path), Epoch: epoch, ID: core.CommandID(digest[:16]),
 		Expires: i.Expires, AlternateExpires: i.AlternateExpires, MayBeRetry: i.Attempt != FirstAttempt,
 	}

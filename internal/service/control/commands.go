@@ -6,14 +6,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 )
 
 // submitCommand applies a command exactly once, and then updates the local mirror.
 func submitCommand[Request any](
-	ctx context.Context, s *Service, command shard.Command[Request, codec.Empty], request *Request,
+	ctx context.Context, s *Service, command fsm.Command[Request, codec.Empty], request *Request,
 ) error {
-	header := shard.Header{ID: core.NewID[core.CommandID](), Epoch: s.endpoint.Epochs().Now()}
+	header := fsm.Header{ID: core.NewID[core.CommandID](), Epoch: s.endpoint.Epochs().Now()}
 	_, err := command.Call(ctx, s.config.Router, header, request)
 	if err == nil {
 		// The command has applied whether or not this succeeds, and the next heartbeat brings it.
@@ -31,7 +31,7 @@ func (s *Service) Publish(ctx context.Context, entry DirectoryEntry) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	_, err := publishCommand.Call(ctx, s.config.Router, shard.Header{}, &entry)
+	_, err := publishCommand.Call(ctx, s.config.Router, fsm.Header{}, &entry)
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -82,7 +83,7 @@ func (s *Service) chooseRelay(bypassEnd time.Time) core.NodeID {
 }
 
 func (s *Service) findLeader(ctx context.Context) (core.NodeID, error) {
-	leader, err := leaderQuery.Call(ctx, s.config.Router, shard.Header{}, &codec.Empty{})
+	leader, err := leaderQuery.Call(ctx, s.config.Router, fsm.Header{}, &codec.Empty{})
 	if err != nil && s.IsWaitingAsOnlyVoter() {
 		return 0, errOnlyVoter
 	}

@@ -2,7 +2,7 @@ package control
 
 import (
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 )
 
 // mergeDefaultHosts gives one Host to the members that run on one kernel and have no configured
@@ -37,7 +37,7 @@ func hasPreferredHost(member, other core.Member) bool {
 // propagateBootID precedes the registration of member. If that brings a boot ID that no member has, it presumes a
 // reboot, and gives the ID to the members that shared the previous one. They would otherwise count as another host
 // until they register. If member has migrated instead, their next heartbeats correct that.
-func propagateBootID(tx *shard.Transaction, member *core.Member) {
+func propagateBootID(tx *fsm.Transaction, member *core.Member) {
 	own := getRecord(tx, formatMemberName(member.ID))
 	if own.Member == nil || own.Member.Role == core.Removed || own.Member.BootID == member.BootID {
 		return

@@ -8,14 +8,14 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 var errNotLeader = fmt.Errorf("%w: the node does not lead the control shard", core.ErrUnavailable)
 
 // runLeader is the control leader's Task. It copies each applied change to the local mirror, from which
 // the heartbeats are answered, and records changes of health.
-func (s *Service) runLeader(ctx context.Context, leader *shard.Leader) {
+func (s *Service) runLeader(ctx context.Context, leader *multiraft.Leader) {
 	var detection sync.WaitGroup
 	defer detection.Wait()
 	startDetection := sync.OnceFunc(func() { detection.Go(func() { s.detectFailures(ctx, leader) }) })
@@ -31,7 +31,7 @@ func (s *Service) runLeader(ctx context.Context, leader *shard.Leader) {
 }
 
 // detectFailures passes over the members only after a change, or while one is silent but not yet dead.
-func (s *Service) detectFailures(ctx context.Context, leader *shard.Leader) {
+func (s *Service) detectFailures(ctx context.Context, leader *multiraft.Leader) {
 	active := newDetector(s.suspectTimeout, s.config.DeadTimeout, loadSilences(leader), ctx.Done())
 	defer s.detector.CompareAndSwap(active, nil)
 	var settledSubtree *subtree

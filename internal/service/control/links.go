@@ -9,7 +9,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // Heartbeats show only that a node reaches the control leader, and a shard's followers exchange nothing until their
@@ -25,7 +25,7 @@ var checkLinksMethod = rpc.NewMethod[nodeList, nodeList]("control.checkLinks")
 
 // runLinkChecks keeps Report.UnreachableNodes current. Each round calls one more of the live nodes with which this
 // one shares a shard, and those that failed in the previous round.
-func (s *Service) runLinkChecks(ctx context.Context, replicas *shard.Store) {
+func (s *Service) runLinkChecks(ctx context.Context, replicas *multiraft.Store) {
 	failureCounts := map[core.NodeID]int{}
 	for round := 0; core.Sleep(ctx, linkCheckInterval); round++ {
 		var checked, broken []core.NodeID
@@ -47,7 +47,7 @@ func (s *Service) runLinkChecks(ctx context.Context, replicas *shard.Store) {
 }
 
 // listLiveShardPeers returns nothing without a control leader, because the liveness of the members is then outdated.
-func (s *Service) listLiveShardPeers(replicas *shard.Store) (peers []core.NodeID) {
+func (s *Service) listLiveShardPeers(replicas *multiraft.Store) (peers []core.NodeID) {
 	if !s.HasLeader() {
 		return nil
 	}

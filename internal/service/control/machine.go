@@ -11,31 +11,31 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 var (
-	registerFormat1Command = shard.NewCommand[core.Member, codec.Empty](shard.Control, 1)
-	setHealthCommand       = shard.NewCommand[memberList, codec.Empty](shard.Control, 2)
-	setRoleCommand         = shard.NewCommand[roleChange, codec.Empty](shard.Control, 3)
-	declareLostCommand     = shard.NewCommand[nodeList, codec.Empty](shard.Control, 4)
-	publishCommand         = shard.NewCommand[DirectoryEntry, codec.Empty](shard.Control, 5)
-	initializeCommand      = shard.NewCommand[auth.Token, codec.Empty](shard.Control, 6)
-	putCommand             = shard.NewCommand[record, codec.Empty](shard.Control, 7)
-	deleteCommand          = shard.NewCommand[record, codec.Empty](shard.Control, 8)
-	registerFormat3Command = shard.NewCommand[core.Member, codec.Empty](shard.Control, 9)
-	removeDisplacedCommand = shard.NewCommand[core.NodeID, codec.Empty](shard.Control, 10)
-	registerCommand        = shard.NewCommand[core.Member, codec.Empty](shard.Control, 11)
+	registerFormat1Command = fsm.NewCommand[core.Member, codec.Empty](shard.Control, 1)
+	setHealthCommand       = fsm.NewCommand[memberList, codec.Empty](shard.Control, 2)
+	setRoleCommand         = fsm.NewCommand[roleChange, codec.Empty](shard.Control, 3)
+	declareLostCommand     = fsm.NewCommand[nodeList, codec.Empty](shard.Control, 4)
+	publishCommand         = fsm.NewCommand[DirectoryEntry, codec.Empty](shard.Control, 5)
+	initializeCommand      = fsm.NewCommand[auth.Token, codec.Empty](shard.Control, 6)
+	putCommand             = fsm.NewCommand[record, codec.Empty](shard.Control, 7)
+	deleteCommand          = fsm.NewCommand[record, codec.Empty](shard.Control, 8)
+	registerFormat3Command = fsm.NewCommand[core.Member, codec.Empty](shard.Control, 9)
+	removeDisplacedCommand = fsm.NewCommand[core.NodeID, codec.Empty](shard.Control, 10)
+	registerCommand        = fsm.NewCommand[core.Member, codec.Empty](shard.Control, 11)
 
-	changesQuery = shard.NewQuery[cursor, changes](shard.Control, 20)
-	leaderQuery  = shard.NewQuery[codec.Empty, Identity](shard.Control, 21)
+	changesQuery = fsm.NewQuery[cursor, changes](shard.Control, 20)
+	leaderQuery  = fsm.NewQuery[codec.Empty, Identity](shard.Control, 21)
 )
 
 // NewMachine returns the control state machine, whose leader receives the heartbeats and runs tasks.
-func (s *Service) NewMachine(tasks ...shard.Task) *shard.Machine {
-	machine := &shard.Machine{
-		Kind: shard.Control, Tasks: append(tasks, s.runLeader, s.callSilentMembers, s.sweepTokens),
-	}
+func (s *Service) NewMachine(tasks ...multiraft.Task) multiraft.HostedMachine {
+	machine := &fsm.Machine{Kind: shard.Control}
 	handleCommand(machine, registerFormat1Command, applyRegisterFormat1)
 	handleCommand(machine, registerFormat3Command, applyRegisterFormat3)
 	handleCommand(machine, registerCommand, applyRegister)
@@ -55,31 +55,31 @@ func (s *Service) NewMachine(tasks ...shard.Task) *shard.Machine {
 	handleCommand(machine, restoreCommand, applyRestore)
 	restoreCommand.RunOnForcedRecovery(machine, s.mirror.listRestoreRequests)
 	changesQuery.Handle(machine,
-		func(_ context.Context, reader *shard.Reader, _ shard.Key, since *cursor) (changes, error) {
+		func(_ context.Context, reader *fsm.Reader, _ shard.Key, since *cursor) (changes, error) {
 			return readChanges(reader, *since), nil
 		})
-	leaderQuery.Handle(machine, func(context.Context, *shard.Reader, shard.Key, *codec.Empty) (Identity, error) {
+	leaderQuery.Handle(machine, func(context.Context, *fsm.Reader, shard.Key, *codec.Empty) (Identity, error) {
 		return s.getIdentity(), nil
 	})
-	return machine
+	return multiraft.HostedMachine{Machine: machine, Tasks: append(tasks, s.runLeader, s.callSilentMembers, s.sweepTokens)}
 }
 
 func handleCommand[Request any](
-	machine *shard.Machine, command shard.Command[Request, codec.Empty], apply func(*shard.Transaction, *Request) error,
+	machine *fsm.Machine, command fsm.Command[Request, codec.Empty], apply func(*fsm.Transaction, *Request) error,
 ) {
-	command.Handle(machine, func(tx *shard.Transaction, _ shard.Key, request *Request) (codec.Empty, error) {
+	command.Handle(machine, func(tx *fsm.Transaction, _ shard.Key, request *Request) (codec.Empty, error) {
 		return codec.Empty{}, apply(tx, request)
 	})
 }
 
-func applyRegister(tx *shard.Transaction, member *core.Member) error {
+func applyRegister(tx *fsm.Transaction, member *core.Member) error {
 	propagateBootID(tx, member)
 	return applyRegisterFormat3(tx, member)
 }
 
 // applyRegisterFormat3 adds or updates a member. The members that it displaces are dead at once, because
 // copying is always safe. They are not removed, because an address says nothing about a disk.
-func applyRegisterFormat3(tx *shard.Transaction, member *core.Member) error {
+func applyRegisterFormat3(tx *fsm.Transaction, member *core.Member) error {
 	return putMember(tx, member, func(displaced record) {
 		displaced.Member.Address, displaced.Member.Liveness = "", core.Dead
 		putRecord(tx, displaced)
@@ -87,12 +87,12 @@ func applyRegisterFormat3(tx *shard.Transaction, member *core.Member) error {
 }
 
 // applyRegisterFormat1 replays the log entries of disk format 1, which removed displaced members.
-func applyRegisterFormat1(tx *shard.Transaction, member *core.Member) error {
+func applyRegisterFormat1(tx *fsm.Transaction, member *core.Member) error {
 	return putMember(tx, member, func(displaced record) { removeMember(tx, displaced, replaced) })
 }
 
 // putMember stores member. If it is new or was displaced, it displaces the members that have its address.
-func putMember(tx *shard.Transaction, member *core.Member, displace func(record)) error {
+func putMember(tx *fsm.Transaction, member *core.Member, displace func(record)) error {
 	existing := getRecord(tx, formatMemberName(member.ID))
 	if existing.isEvicted() {
 		return fmt.Errorf("%w: node %s was removed from the cluster", core.ErrPrecondition, member.ID)
@@ -122,7 +122,7 @@ func putMember(tx *shard.Transaction, member *core.Member, displace func(record)
 	return nil
 }
 
-func applyRemoveDisplaced(tx *shard.Transaction, node *core.NodeID) error {
+func applyRemoveDisplaced(tx *fsm.Transaction, node *core.NodeID) error {
 	if stored := getRecord(tx, formatMemberName(*node)); stored.Member != nil && stored.Member.IsDisplaced() {
 		coverage.Mark("displaced member removed")
 		removeMember(tx, stored, replaced)
@@ -130,7 +130,7 @@ func applyRemoveDisplaced(tx *shard.Transaction, node *core.NodeID) error {
 	return nil
 }
 
-func removeMember(tx *shard.Transaction, removed record, reason departure) {
+func removeMember(tx *fsm.Transaction, removed record, reason departure) {
 	if removed.Member.Role == core.Retiring {
 		reason = max(reason, removedByOperator) // the index refuses its blobs, so it must not return
 	}
@@ -139,7 +139,7 @@ func removeMember(tx *shard.Transaction, removed record, reason departure) {
 	putRecord(tx, removed)
 }
 
-func applySetHealth(tx *shard.Transaction, updates *memberList) error {
+func applySetHealth(tx *fsm.Transaction, updates *memberList) error {
 	for _, update := range updates.Members {
 		stored := getRecord(tx, formatMemberName(update.ID))
 		if member := stored.Member; member != nil && member.Role != core.Removed && !member.IsDisplaced() {
@@ -153,7 +153,7 @@ func applySetHealth(tx *shard.Transaction, updates *memberList) error {
 	return nil
 }
 
-func applySetRole(tx *shard.Transaction, change *roleChange) error {
+func applySetRole(tx *fsm.Transaction, change *roleChange) error {
 	switch stored := getRecord(tx, formatMemberName(change.Node)); {
 	case stored.Member == nil:
 		return fmt.Errorf("%w: node %s is not a member", core.ErrNotFound, change.Node)
@@ -175,7 +175,7 @@ func applySetRole(tx *shard.Transaction, change *roleChange) error {
 }
 
 // hasTwoOtherHosts reports whether two hosts have an active member, other than change.Node, that is not dead.
-func hasTwoOtherHosts(tx *shard.Transaction, change *roleChange) bool {
+func hasTwoOtherHosts(tx *fsm.Transaction, change *roleChange) bool {
 	var members []core.Member
 	for other := range scanRecords(&tx.Reader, makeNameRow(memberPrefix)) {
 		if other.Member == nil {
@@ -193,7 +193,7 @@ func hasTwoOtherHosts(tx *shard.Transaction, change *roleChange) bool {
 
 // applyDeclareLost evicts nodes and suspends reclamation in one entry, on which Mirror.DeclareLost
 // depends. A forced recovery of this shard may have dropped a node's record.
-func applyDeclareLost(tx *shard.Transaction, lost *nodeList) error {
+func applyDeclareLost(tx *fsm.Transaction, lost *nodeList) error {
 	putRecord(tx, record{Name: reclaimSuspendedName, IsSet: true})
 	for _, node := range lost.Nodes {
 		stored := getRecord(tx, formatMemberName(node))
@@ -204,7 +204,7 @@ func applyDeclareLost(tx *shard.Transaction, lost *nodeList) error {
 }
 
 // applyPublish stores entry unless a newer one exists, and deletes the shards that it has absorbed.
-func applyPublish(tx *shard.Transaction, entry *DirectoryEntry) error {
+func applyPublish(tx *fsm.Transaction, entry *DirectoryEntry) error {
 	descriptor := &entry.Descriptor
 	name, kindPrefix := formatShardName(descriptor.Kind, descriptor.Start), formatShardName(descriptor.Kind, "")
 	if known := getRecord(tx, name).Shard; known != nil &&
@@ -232,7 +232,7 @@ func applyPublish(tx *shard.Transaction, entry *DirectoryEntry) error {
 var errInitialized = fmt.Errorf("%w: the cluster is already initialized", core.ErrPrecondition)
 
 // applyInitialize stores the cluster's first token. A repeat with the same token succeeds.
-func applyInitialize(tx *shard.Transaction, token *auth.Token) error {
+func applyInitialize(tx *fsm.Transaction, token *auth.Token) error {
 	if getRecord(tx, tokenPrefix+token.ID).Token != nil {
 		return nil
 	}
@@ -244,7 +244,7 @@ func applyInitialize(tx *shard.Transaction, token *auth.Token) error {
 	return nil
 }
 
-func applyPut(tx *shard.Transaction, updated *record) error {
+func applyPut(tx *fsm.Transaction, updated *record) error {
 	if token := updated.Token; token != nil && token.Rule != nil && hasOIDCRule(tx, token.Name) {
 		return fmt.Errorf("%w: OIDC rule %q exists; remove it or choose another name", core.ErrPrecondition, token.Name)
 	}
@@ -252,7 +252,7 @@ func applyPut(tx *shard.Transaction, updated *record) error {
 	return nil
 }
 
-func hasOIDCRule(tx *shard.Transaction, name string) bool {
+func hasOIDCRule(tx *fsm.Transaction, name string) bool {
 	for other := range scanRecords(&tx.Reader, makeNameRow(tokenPrefix)) {
 		if other.Token != nil && other.Token.Rule != nil && other.Token.Name == name {
 			return true
@@ -261,7 +261,7 @@ func hasOIDCRule(tx *shard.Transaction, name string) bool {
 	return false
 }
 
-func applyDelete(tx *shard.Transaction, tombstone *record) error {
+func applyDelete(tx *fsm.Transaction, tombstone *record) error {
 	stored := getRecord(tx, tombstone.Name)
 	if stored.isTombstone() {
 		kind, key, _ := strings.Cut(tombstone.Name, "/")
@@ -278,7 +278,7 @@ func isRootToken(token *auth.Token) bool {
 	return token != nil && token.HasGrant(auth.Admin) && token.Expires == 0
 }
 
-func hasOtherRootToken(tx *shard.Transaction, id string) bool {
+func hasOtherRootToken(tx *fsm.Transaction, id string) bool {
 	for other := range scanRecords(&tx.Reader, makeNameRow(tokenPrefix)) {
 		if isRootToken(other.Token) && other.Token.ID != id {
 			return true

@@ -17,7 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
 // The mirror's Pebble keys.
@@ -32,7 +32,7 @@ const (
 // core.Membership and auth.TokenSource, whose successful lookups take no lock.
 type Mirror struct {
 	db     *pebble.DB
-	shards *shard.Map
+	shards *routing.Map
 	clock  core.WallClock
 
 	// writeLock serializes updates, and is held across their fsync.
@@ -65,7 +65,7 @@ type view struct {
 }
 
 // OpenMirror loads the mirror from db. It feeds the directory to shards, and expires tokens by clock.
-func OpenMirror(db *pebble.DB, shards *shard.Map, clock core.WallClock) (*Mirror, error) {
+func OpenMirror(db *pebble.DB, shards *routing.Map, clock core.WallClock) (*Mirror, error) {
 	m := &Mirror{
 		db: db, shards: shards, clock: clock, writeLock: semaphore.NewWeighted(1),
 		refreshRequested: make(chan struct{}, 1),

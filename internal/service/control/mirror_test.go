@@ -12,6 +12,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -19,7 +20,7 @@ func openTestMirror(t testing.TB, disk vfs.FS) *Mirror {
 	db, err := database.Open(database.Config{FS: disk, Directory: "/db", Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
-	mirror, err := OpenMirror(db, new(shard.Map), time.Now)
+	mirror, err := OpenMirror(db, new(routing.Map), time.Now)
 	require.NoError(t, err)
 	return mirror
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -27,7 +28,7 @@ const (
 // a protection, which every namespace shard holds in one row.
 const maxPrefixCount = 1000
 
-var updatePolicyCommand = shard.NewCommand[policyUpdate, codec.Empty](shard.Control, 40)
+var updatePolicyCommand = fsm.NewCommand[policyUpdate, codec.Empty](shard.Control, 40)
 
 // UpdatePolicy sets parts of the policy of values.Prefix to those of values, and leaves the others. Zero
 // values remove the parts, or give core.ErrNotFound if none was set.
@@ -58,7 +59,7 @@ func (m *Mirror) PreviewPolicy(parts PolicyParts, values core.Policy, now core.T
 	return update.mergeInto(*cmp.Or(stored, &core.Policy{Prefix: values.Prefix}), now)
 }
 
-func applyUpdatePolicy(tx *shard.Transaction, update *policyUpdate) error {
+func applyUpdatePolicy(tx *fsm.Transaction, update *policyUpdate) error {
 	empty := core.Policy{Prefix: update.Values.Prefix}
 	stored, previous := getRecord(tx, policyPrefix+string(empty.Prefix)), empty
 	if stored.Policy != nil {
@@ -88,7 +89,7 @@ func applyUpdatePolicy(tx *shard.Transaction, update *policyUpdate) error {
 
 // transferToEnclosingRule advances ReadsRecordedSince of the rule that takes over the paths of removed, to the time
 // since which their reads are known to that rule's resolution.
-func transferToEnclosingRule(tx *shard.Transaction, removed *core.Policy) {
+func transferToEnclosingRule(tx *fsm.Transaction, removed *core.Policy) {
 	for length := len(removed.Prefix) - 1; length >= 0; length-- {
 		stored := getRecord(tx, policyPrefix+string(removed.Prefix[:length]))
 		if stored.Policy == nil || !stored.Policy.HasRetention() {
@@ -135,7 +136,7 @@ func (u *policyUpdate) mergeInto(policy core.Policy, now core.Timestamp) core.Po
 	return policy
 }
 
-func countPolicies(tx *shard.Transaction, isCounted func(*core.Policy) bool) (count int) {
+func countPolicies(tx *fsm.Transaction, isCounted func(*core.Policy) bool) (count int) {
 	for stored := range scanRecords(&tx.Reader, makeNameRow(policyPrefix)) {
 		if !strings.HasPrefix(stored.Name, policyPrefix) {
 			break

@@ -5,12 +5,13 @@ import (
 	"iter"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 const (
 	// recordTable maps a name to its record, and versionTable maps a version to the same record.
-	recordTable shard.Table = iota + 1
+	recordTable fsm.Table = iota + 1
 	versionTable
 )
 
@@ -40,21 +41,21 @@ func (r *record) isTombstone() bool {
 // isEvicted reports whether r describes a member that must never return.
 func (r *record) isEvicted() bool { return r.Departure > replaced }
 
-func makeNameRow(name string) shard.Row { return shard.Row{Table: recordTable, Key: shard.Key(name)} }
+func makeNameRow(name string) fsm.Row { return fsm.Row{Table: recordTable, Key: shard.Key(name)} }
 
-func makeVersionRow(version uint64) shard.Row {
-	return shard.Row{Table: versionTable, Key: shard.Key(binary.BigEndian.AppendUint64(nil, version))}
+func makeVersionRow(version uint64) fsm.Row {
+	return fsm.Row{Table: versionTable, Key: shard.Key(binary.BigEndian.AppendUint64(nil, version))}
 }
 
 // getRecord returns a tombstone with version zero for a name that was never written.
-func getRecord(tx *shard.Transaction, name string) record {
+func getRecord(tx *fsm.Transaction, name string) record {
 	stored := record{Name: name}
 	tx.Get(makeNameRow(name), &stored)
 	return stored
 }
 
 // putRecord stores updated under the next version. The shard's Items counter is the last version.
-func putRecord(tx *shard.Transaction, updated record) {
+func putRecord(tx *fsm.Transaction, updated record) {
 	tx.Delete(makeVersionRow(getRecord(tx, updated.Name).Version))
 	tx.Counters().Items++
 	updated.Version = uint64(tx.Counters().Items)
@@ -63,7 +64,7 @@ func putRecord(tx *shard.Transaction, updated record) {
 }
 
 // scanRecords yields the records of first.Table from first onward.
-func scanRecords(reader *shard.Reader, first shard.Row) iter.Seq[*record] {
+func scanRecords(reader *fsm.Reader, first fsm.Row) iter.Seq[*record] {
 	return func(yield func(*record) bool) {
 		for _, value := range reader.Scan(first) {
 			stored := new(record)
@@ -74,13 +75,13 @@ func scanRecords(reader *shard.Reader, first shard.Row) iter.Seq[*record] {
 	}
 }
 
-func getLineage(reader *shard.Reader) uint64 { return computeLineage(reader.Descriptor()) }
+func getLineage(reader *fsm.Reader) uint64 { return computeLineage(reader.Descriptor()) }
 
 // computeLineage grows with each forced recovery of the shard, which adds at least 1<<16 to its generation.
 func computeLineage(descriptor *shard.Descriptor) uint64 { return descriptor.Generation >> 16 }
 
 // readChanges returns the first page of the control shard's records after since.
-func readChanges(reader *shard.Reader, since cursor) changes {
+func readChanges(reader *fsm.Reader, since cursor) changes {
 	return buildPage(getLineage(reader), since, func(firstVersion uint64) iter.Seq[*record] {
 		return scanRecords(reader, makeVersionRow(firstVersion))
 	})

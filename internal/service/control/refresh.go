@@ -8,7 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 )
 
 const (
@@ -63,6 +63,6 @@ func (s *Service) readControlShard(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	return s.mirror.fetchChanges(ctx, func(since cursor) (changes, error) {
-		return changesQuery.Call(ctx, s.config.Router, shard.Header{}, &since)
+		return changesQuery.Call(ctx, s.config.Router, fsm.Header{}, &since)
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/platform/traffic"
 	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
@@ -67,7 +68,7 @@ func startTree(t *testing.T, nodeCount int, options ...nodetest.Option) *treeFix
 }
 
 func (f *treeFixture) isControlReplica(index int) bool {
-	return slices.ContainsFunc(f.Nodes[index].Shards.ListStatuses(), func(status shard.Status) bool {
+	return slices.ContainsFunc(f.Nodes[index].Shards.ListStatuses(), func(status multiraft.Status) bool {
 		return status.Descriptor.Kind == shard.Control
 	})
 }

@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // A mirror holds only committed records, and may be newer than every surviving control replica. A forced recovery
 // therefore copies what the shard lacks from the mirror, or all records if no replica survives.
 
-var restoreCommand = shard.NewCommand[restoreRequest, codec.Empty](shard.Control, 26)
+var restoreCommand = fsm.NewCommand[restoreRequest, codec.Empty](shard.Control, 26)
 
 // listRestoreRequests returns the commands that advance a replica with descriptor and counters to the mirror.
 func (m *Mirror) listRestoreRequests(
@@ -32,7 +33,7 @@ func (m *Mirror) listRestoreRequests(
 	return requests
 }
 
-func applyRestore(tx *shard.Transaction, request *restoreRequest) error {
+func applyRestore(tx *fsm.Transaction, request *restoreRequest) error {
 	switch lineage := getLineage(&tx.Reader); {
 	case request.Page.Lineage < lineage:
 		return nil

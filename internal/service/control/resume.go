@@ -6,10 +6,11 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-var resumeCommand = shard.NewCommand[SuspensionVersion, codec.Empty](shard.Control, 25)
+var resumeCommand = fsm.NewCommand[SuspensionVersion, codec.Empty](shard.Control, 25)
 
 // GetSuspensionVersion returns a value that changes with each suspension and resumption of reclamation.
 func (m *Mirror) GetSuspensionVersion() SuspensionVersion {
@@ -23,7 +24,7 @@ func (s *Service) ResumeReclamation(ctx context.Context, expected SuspensionVers
 	return submitCommand(ctx, s, resumeCommand, &expected)
 }
 
-func applyResume(tx *shard.Transaction, expected *SuspensionVersion) error {
+func applyResume(tx *fsm.Transaction, expected *SuspensionVersion) error {
 	current := SuspensionVersion{Lineage: getLineage(&tx.Reader), Version: getRecord(tx, reclaimSuspendedName).Version}
 	if current != *expected {
 		return fmt.Errorf("%w: another recovery command ran meanwhile; run `dedupvol recover resume` again",

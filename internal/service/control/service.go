@@ -14,6 +14,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/platform/traffic"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -45,7 +47,7 @@ var (
 // Config configures a Service.
 type Config struct {
 	Mirror *Mirror
-	Router *shard.Router
+	Router *routing.Router
 	// Self holds the ID, addresses, host and zone of the local node.
 	Self core.Member
 	// JoinAddresses are peer addresses to ask for the cluster, in addition to the known members.
@@ -57,7 +59,7 @@ type Config struct {
 	// AdoptCluster durably makes the node part of a peer's cluster, or fails if it is part of another.
 	AdoptCluster func(context.Context, Identity) error
 	// DescribeNode returns the contents of the node's Report without blocking.
-	DescribeNode func() (Usage, []shard.Status)
+	DescribeNode func() (Usage, []multiraft.Status)
 	// CheckDisk, if not nil, stops the heartbeats and the reports while it fails.
 	CheckDisk func() error
 	Logger    *slog.Logger
@@ -127,7 +129,7 @@ func NewService(config Config) *Service {
 }
 
 // Run joins the cluster and syncs the mirror until ctx ends. Config.DescribeNode is not called before.
-func (s *Service) Run(ctx context.Context, replicas *shard.Store) {
+func (s *Service) Run(ctx context.Context, replicas *multiraft.Store) {
 	reportMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Report, error) {
 		if err := s.checkDisk(); err != nil {
 			return nil, err

@@ -7,6 +7,8 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -25,32 +27,32 @@ type silenceList struct {
 }
 
 var (
-	setSilencesCommand = shard.NewCommand[silenceList, codec.Empty](shard.Control, 19)
+	setSilencesCommand = fsm.NewCommand[silenceList, codec.Empty](shard.Control, 19)
 
 	// silenceRow passes a silenceList to the next leader. It changes every second while a member is
 	// silent, so it is not a record, which every mirror would have to store.
-	silenceRow = shard.Row{Table: 16, Key: "silences"}
+	silenceRow = fsm.Row{Table: 16, Key: "silences"}
 )
 
-func applySetSilences(tx *shard.Transaction, list *silenceList) error {
+func applySetSilences(tx *fsm.Transaction, list *silenceList) error {
 	tx.Set(silenceRow, list)
 	return nil
 }
 
 // loadSilences returns nothing after an error, which only delays a repair.
-func loadSilences(leader *shard.Leader) []silence {
+func loadSilences(leader *multiraft.Leader) []silence {
 	var list silenceList
-	if leader.Read(func(reader *shard.Reader) { reader.Get(silenceRow, &list) }) != nil {
+	if leader.Read(func(reader *fsm.Reader) { reader.Get(silenceRow, &list) }) != nil {
 		return nil
 	}
 	return list.Silences
 }
 
 // storeSilences writes no log entry if the shard already has silences.
-func (s *Service) storeSilences(ctx context.Context, leader *shard.Leader, silences []silence) error {
+func (s *Service) storeSilences(ctx context.Context, leader *multiraft.Leader, silences []silence) error {
 	if slices.Equal(silences, loadSilences(leader)) {
 		return nil
 	}
-	_, err := setSilencesCommand.Call(ctx, s.config.Router, shard.Header{}, &silenceList{Silences: silences})
+	_, err := setSilencesCommand.Call(ctx, s.config.Router, fsm.Header{}, &silenceList{Silences: silences})
 	return err
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -28,8 +30,8 @@ var syncMethod = rpc.NewMethod[syncRequest, syncResponse]("control.sync")
 
 // runPeerSyncs exchanges records with a few other nodes while no control leader answers. This is
 // how an empty node finds its cluster, and an old disk the current control replicas.
-func (s *Service) runPeerSyncs(ctx context.Context, replicas *shard.Store) {
-	readReplica := func(visit func(*shard.Reader)) error { return replicas.ReadLocal(shard.Control, visit) }
+func (s *Service) runPeerSyncs(ctx context.Context, replicas *multiraft.Store) {
+	readReplica := func(visit func(*fsm.Reader)) error { return replicas.ReadLocal(shard.Control, visit) }
 	warning := rate.Sometimes{Interval: warningInterval}
 	for delay := time.Duration(0); core.Sleep(ctx, delay); {
 		var err error
@@ -56,9 +58,9 @@ func (s *Service) runPeerSyncs(ctx context.Context, replicas *shard.Store) {
 
 // syncFromReplica advances the mirror to the node's control replica, if it has one. After the loss
 // of the leader, only the replicas may have the address of a voter that the next election needs.
-func (s *Service) syncFromReplica(ctx context.Context, readReplica func(func(*shard.Reader)) error) error {
+func (s *Service) syncFromReplica(ctx context.Context, readReplica func(func(*fsm.Reader)) error) error {
 	return s.mirror.fetchChanges(ctx, func(since cursor) (page changes, err error) {
-		err = readReplica(func(reader *shard.Reader) { page = readChanges(reader, since) })
+		err = readReplica(func(reader *fsm.Reader) { page = readChanges(reader, since) })
 		return page, err
 	})
 }
@@ -82,7 +84,7 @@ func (s *Service) syncFromPeers(ctx context.Context, addresses []string) error {
 
 // callSilentMembers is the control leader's Task that gives its address to the members that are not
 // alive. A member that kept its own address while all others moved has no other way to find them.
-func (s *Service) callSilentMembers(ctx context.Context, _ *shard.Leader) {
+func (s *Service) callSilentMembers(ctx context.Context, _ *multiraft.Leader) {
 	warning := rate.Sometimes{Interval: warningInterval}
 	for core.Sleep(ctx, core.ComputeTickDelay(maxSuspectTimeout)) {
 		var addresses []string

@@ -13,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -20,7 +21,7 @@ import (
 const revocationTimeout = 8 * time.Second
 
 var (
-	issueTokenCommand     = shard.NewCommand[tokenIssue, codec.Empty](shard.Control, 50)
+	issueTokenCommand     = fsm.NewCommand[tokenIssue, codec.Empty](shard.Control, 50)
 	awaitRevocationMethod = rpc.NewMethod[record, codec.Empty]("control.awaitRevocation")
 )
 
@@ -30,7 +31,7 @@ func (s *Service) IssueToken(ctx context.Context, creatorID string, token auth.T
 	return submitCommand(ctx, s, issueTokenCommand, &tokenIssue{CreatorID: creatorID, Token: token})
 }
 
-func applyIssueToken(tx *shard.Transaction, issue *tokenIssue) error {
+func applyIssueToken(tx *fsm.Transaction, issue *tokenIssue) error {
 	if getRecord(tx, tokenPrefix+issue.CreatorID).Token == nil {
 		return fmt.Errorf("%w: token %s is revoked", core.ErrUnauthenticated, issue.CreatorID)
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 const (
@@ -15,14 +15,14 @@ const (
 )
 
 // sweepTokens is the control leader's Task that revokes the tokens that expired expiredTokenRetention ago.
-func (s *Service) sweepTokens(ctx context.Context, leader *shard.Leader) {
+func (s *Service) sweepTokens(ctx context.Context, leader *multiraft.Leader) {
 	for core.Sleep(ctx, core.ComputeTickDelay(tokenSweepInterval)) {
 		leader.LogFailure(ctx, "remove expired tokens", s.removeExpiredTokens(ctx, leader))
 	}
 }
 
 // removeExpiredTokens uses the time of a quorum, so that one wrong clock cannot remove a valid token.
-func (s *Service) removeExpiredTokens(ctx context.Context, leader *shard.Leader) error {
+func (s *Service) removeExpiredTokens(ctx context.Context, leader *multiraft.Leader) error {
 	now, err := leader.ReadQuorumTime(ctx)
 	if err != nil {
 		return err

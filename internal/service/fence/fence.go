@@ -10,6 +10,8 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -43,24 +45,24 @@ type answer struct{ IsPresent bool }
 
 // Resolver resolves items at one kind of shard.
 type Resolver struct {
-	query   shard.Query[question, answer]
-	command shard.Command[question, answer]
+	query   fsm.Query[question, answer]
+	command fsm.Command[question, answer]
 }
 
 // NewResolver declares a resolver with two of the machine's operation codes.
 func NewResolver(kind shard.Kind, queryCode, commandCode uint8) Resolver {
 	return Resolver{
-		shard.NewQuery[question, answer](kind, queryCode), shard.NewCommand[question, answer](kind, commandCode),
+		fsm.NewQuery[question, answer](kind, queryCode), fsm.NewCommand[question, answer](kind, commandCode),
 	}
 }
 
 // Handle registers the resolver. isNamed reports whether the record at key names the item id.
-func (r Resolver) Handle(machine *shard.Machine, isNamed func(reader *shard.Reader, key shard.Key, id [16]byte) bool) {
+func (r Resolver) Handle(machine *fsm.Machine, isNamed func(reader *fsm.Reader, key shard.Key, id [16]byte) bool) {
 	r.query.Handle(machine,
-		func(_ context.Context, reader *shard.Reader, key shard.Key, asked *question) (answer, error) {
+		func(_ context.Context, reader *fsm.Reader, key shard.Key, asked *question) (answer, error) {
 			return answer{isNamed(reader, key, asked.ID)}, nil
 		})
-	r.command.Handle(machine, func(tx *shard.Transaction, key shard.Key, asked *question) (answer, error) {
+	r.command.Handle(machine, func(tx *fsm.Transaction, key shard.Key, asked *question) (answer, error) {
 		isPresent := isNamed(&tx.Reader, key, asked.ID)
 		if !isPresent {
 			coverage.Mark("pending item fenced")
@@ -71,13 +73,13 @@ func (r Resolver) Handle(machine *shard.Machine, isNamed func(reader *shard.Read
 }
 
 // Inspect reports whether each item is named now, and changes nothing. Absent is not final.
-func (r Resolver) Inspect(ctx context.Context, router *shard.Router, items []Item) []Outcome {
+func (r Resolver) Inspect(ctx context.Context, router *routing.Router, items []Item) []Outcome {
 	return queryShards(ctx, router, r.query.CallBatch, items)
 }
 
 // Resolve is Inspect with a final Absent, after which the item may be removed. Present items, the
 // usual case, cost no log write.
-func (r Resolver) Resolve(ctx context.Context, router *shard.Router, items []Item) []Outcome {
+func (r Resolver) Resolve(ctx context.Context, router *routing.Router, items []Item) []Outcome {
 	outcomes := r.Inspect(ctx, router, items)
 	fenced := queryShards(ctx, router, r.command.CallBatch, Select(items, outcomes, Absent))
 	for index, outcome := range outcomes {
@@ -99,14 +101,14 @@ func Select[Value any](values []Value, outcomes []Outcome, selected Outcome) []V
 	return matches
 }
 
-type call = shard.Call[question, answer]
+type call = fsm.Call[question, answer]
 
 func queryShards(
-	ctx context.Context, router *shard.Router, callBatch func(context.Context, *shard.Router, []call), items []Item,
+	ctx context.Context, router *routing.Router, callBatch func(context.Context, *routing.Router, []call), items []Item,
 ) []Outcome {
 	calls := make([]call, len(items))
 	for index, item := range items {
-		calls[index] = call{Header: shard.Header{Key: item.Key}, Request: question{ID: item.ID, Epoch: item.Epoch}}
+		calls[index] = call{Header: fsm.Header{Key: item.Key}, Request: question{ID: item.ID, Epoch: item.Epoch}}
 	}
 	callBatch(ctx, router, calls)
 	outcomes := make([]Outcome, len(items))

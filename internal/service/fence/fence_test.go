@@ -9,33 +9,34 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 func TestOnlyALoggedAbsenceFencesDelayedCommands(t *testing.T) {
-	makeRow := func(key shard.Key, id [16]byte) shard.Row {
-		return shard.Row{Table: 1 | shard.WithID, Key: key, ID: id}
+	makeRow := func(key shard.Key, id [16]byte) fsm.Row {
+		return fsm.Row{Table: 1 | fsm.WithID, Key: key, ID: id}
 	}
-	machine, resolver := &shard.Machine{Kind: shard.Index}, NewResolver(shard.Index, 1, 2)
-	resolver.Handle(machine, func(reader *shard.Reader, key shard.Key, id [16]byte) bool {
+	machine, resolver := &fsm.Machine{Kind: shard.Index}, NewResolver(shard.Index, 1, 2)
+	resolver.Handle(machine, func(reader *fsm.Reader, key shard.Key, id [16]byte) bool {
 		return reader.Has(makeRow(key, id))
 	})
-	addCommand := shard.NewCommand[core.RefID, codec.Empty](shard.Index, 3)
-	addCommand.Handle(machine, func(tx *shard.Transaction, key shard.Key, id *core.RefID) (codec.Empty, error) {
+	addCommand := fsm.NewCommand[core.RefID, codec.Empty](shard.Index, 3)
+	addCommand.Handle(machine, func(tx *fsm.Transaction, key shard.Key, id *core.RefID) (codec.Empty, error) {
 		tx.Set(makeRow(key, *id), &codec.Empty{})
 		return codec.Empty{}, nil
 	})
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	defer db.Close()
-	standalone := shard.NewStandalone(db, machine)
+	standalone := fsm.NewStandalone(db, machine)
 	addItem := func(id byte, epoch core.Epoch) error {
-		header := shard.Header{Key: "key", ID: core.NewID[core.CommandID](), Epoch: epoch}
+		header := fsm.Header{Key: "key", ID: core.NewID[core.CommandID](), Epoch: epoch}
 		_, err := addCommand.CallStandalone(standalone, header, &core.RefID{id})
 		return err
 	}
-	isPresent := func(call func(*shard.Standalone, shard.Header, *question) (answer, error), id byte) bool {
-		answered, err := call(standalone, shard.Header{Key: "key"}, &question{ID: [16]byte{id}, Epoch: 5})
+	isPresent := func(call func(*fsm.Standalone, fsm.Header, *question) (answer, error), id byte) bool {
+		answered, err := call(standalone, fsm.Header{Key: "key"}, &question{ID: [16]byte{id}, Epoch: 5})
 		require.NoError(t, err)
 		return answered.IsPresent
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -23,9 +25,9 @@ func (c *Client) LookupAll(ctx context.Context, fingerprints []core.Fingerprint)
 }
 
 // MeasureUnreferencedBytes returns the total size of the leader's entries that have lost their last ref.
-func MeasureUnreferencedBytes(leader *shard.Leader) (byteCount int64, err error) {
-	err = leader.Read(func(reader *shard.Reader) {
-		for row := range reader.Scan(shard.Row{Table: unreferencedTable}) {
+func MeasureUnreferencedBytes(leader *multiraft.Leader) (byteCount int64, err error) {
+	err = leader.Read(func(reader *fsm.Reader) {
+		for row := range reader.Scan(fsm.Row{Table: unreferencedTable}) {
 			if entry, _ := getEntry(reader, row.Key); !entry.IsNew {
 				byteCount += entry.Size
 			}
@@ -37,9 +39,9 @@ func MeasureUnreferencedBytes(leader *shard.Leader) (byteCount int64, err error)
 // FindWrongRefCounts compares up to limit entries from the key first onward with their refs. It
 // returns the keys that differ, in order, and the key at which to continue, or "" at the shard's end.
 // A ref that is added during the read while another is released can cause a false result.
-func FindWrongRefCounts(reader *shard.Reader, first shard.Key, limit int) (wrong []shard.Key, next shard.Key) {
+func FindWrongRefCounts(reader *fsm.Reader, first shard.Key, limit int) (wrong []shard.Key, next shard.Key) {
 	recordedCounts, actualCounts := map[shard.Key]int64{}, map[shard.Key]int64{}
-	for row, value := range reader.Scan(shard.Row{Table: entryTable, Key: first}) {
+	for row, value := range reader.Scan(fsm.Row{Table: entryTable, Key: first}) {
 		if len(recordedCounts) == limit {
 			next = row.Key
 			break
@@ -48,7 +50,7 @@ func FindWrongRefCounts(reader *shard.Reader, first shard.Key, limit int) (wrong
 		reader.Decode(value, &entry)
 		recordedCounts[row.Key], actualCounts[row.Key] = entry.RefCount, 0
 	}
-	for row := range reader.Scan(shard.Row{Table: refTable, Key: first}) {
+	for row := range reader.Scan(fsm.Row{Table: refTable, Key: first}) {
 		if next != "" && row.Key >= next {
 			break
 		}

@@ -30,7 +30,7 @@ func generateAcquisitions(directory string, count int, isSealed bool) []Acquisit
 // BenchmarkApply saves b.N new files, saves a duplicate of each, and deletes the duplicates. Use -benchtime 200000x.
 func BenchmarkApply(b *testing.B) {
 	const batchLength = 256
-	follower := scripttest.NewFollower(b, NewMachine(MachineConfig{}))
+	follower := scripttest.NewFollower(b, NewMachine(MachineConfig{}).Machine)
 	var newEntries, duplicateEntries, releaseEntries [][]byte
 	for batch := range slices.Chunk(generateAcquisitions("new", b.N, true), batchLength) {
 		newEntries = append(newEntries, commitCommand.EncodeEntry(follower.Standalone, listCommitCalls(batch)),

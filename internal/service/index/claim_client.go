@@ -9,7 +9,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 )
 
 // Claim asks who should upload some content.
@@ -54,7 +54,7 @@ func (c *Client) FindOrClaim(ctx context.Context, claim Claim) (*Entry, error) {
 // RequestClaims looks up the contents of claims with one request for each shard, and takes the claims that are free.
 // It never waits for a holder.
 func (c *Client) RequestClaims(ctx context.Context, claims []Claim) []ClaimAnswer {
-	calls := make([]shard.Call[claimRequest, claimResponse], len(claims))
+	calls := make([]fsm.Call[claimRequest, claimResponse], len(claims))
 	for index := range claims {
 		calls[index].Key = EncodeKey(claims[index].Fingerprint)
 		calls[index].Request = c.buildClaimRequest(&claims[index], rand.Uint64()|1)
@@ -86,7 +86,7 @@ func (c *Client) buildClaimRequest(claim *Claim, callID uint64) claimRequest {
 func (c *Client) AwaitClaim(ctx context.Context, claim Claim, answer ClaimAnswer) ClaimAnswer {
 	c.waiterCount.Add(1)
 	defer c.waiterCount.Add(-1)
-	header, request := shard.Header{Key: EncodeKey(claim.Fingerprint)}, c.buildClaimRequest(&claim, answer.callID)
+	header, request := fsm.Header{Key: EncodeKey(claim.Fingerprint)}, c.buildClaimRequest(&claim, answer.callID)
 	for answer.IsHeld {
 		// A late waiter of a batch still asks once, because the holder has probably finished.
 		request.ShouldWait = claim.MaxWait == 0 || time.Since(answer.receivedAt) < claim.MaxWait
@@ -111,7 +111,7 @@ func (c *Client) CountWaiters() int64 { return c.waiterCount.Load() }
 
 // pollClaim lets the node's waiters for one content share one query. A grant goes to the waiter
 // that sent it.
-func (c *Client) pollClaim(ctx context.Context, header shard.Header, request *claimRequest) (claimResponse, error) {
+func (c *Client) pollClaim(ctx context.Context, header fsm.Header, request *claimRequest) (claimResponse, error) {
 	isGranted := false
 	shared, err, _ := c.claimPolls.Do(string(header.Key), func() (any, error) {
 		response, err := claimQuery.Call(ctx, c.router, header, request)
@@ -139,7 +139,7 @@ func (c *Client) AbandonClaims(ctx context.Context, claims []Claim, byteCount in
 func (c *Client) sendRenewals(ctx context.Context, claims []Claim, request renewRequest) {
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
-	calls := make([]shard.Call[renewRequest, codec.Empty], len(claims))
+	calls := make([]fsm.Call[renewRequest, codec.Empty], len(claims))
 	for index, claim := range claims {
 		request.Claimant = claim.Claimant
 		calls[index].Key, calls[index].Request = EncodeKey(claim.Fingerprint), request

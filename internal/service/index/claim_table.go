@@ -10,6 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -57,7 +58,7 @@ func (c *claimTable) endClaim(key shard.Key) {
 }
 
 func (c *claimTable) serveClaim(
-	ctx context.Context, reader *shard.Reader, key shard.Key, request *claimRequest,
+	ctx context.Context, reader *fsm.Reader, key shard.Key, request *claimRequest,
 ) (claimResponse, error) {
 	var response claimResponse
 	var changed <-chan struct{}
@@ -107,7 +108,7 @@ func (c *claimTable) expireIfSilent(ctx context.Context, key shard.Key, node cor
 }
 
 func (c *claimTable) serveRenew(
-	_ context.Context, reader *shard.Reader, key shard.Key, request *renewRequest,
+	_ context.Context, reader *fsm.Reader, key shard.Key, request *renewRequest,
 ) (codec.Empty, error) {
 	if _, exists := getEntry(reader, key); !exists {
 		c.updateClaim(key, func(now time.Time, current *claim) { current.recordRenewal(now, request) })

@@ -10,6 +10,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -57,25 +59,25 @@ func decodeClass(partition uint64) redundancy.Class {
 }
 
 // moveClassRow moves the row of entry in classTable to partition. The caller writes the entry.
-func moveClassRow(tx *shard.Transaction, key shard.Key, entry *Entry, partition uint64) {
+func moveClassRow(tx *fsm.Transaction, key shard.Key, entry *Entry, partition uint64) {
 	if partition == entry.ClassPartition {
 		return
 	}
 	if entry.ClassPartition != 0 {
-		tx.Delete(shard.Row{Table: classTable, Partition: entry.ClassPartition, Key: key})
+		tx.Delete(fsm.Row{Table: classTable, Partition: entry.ClassPartition, Key: key})
 	}
 	if partition != 0 {
-		tx.Insert(shard.Row{Table: classTable, Partition: partition, Key: key}, &codec.Empty{})
+		tx.Insert(fsm.Row{Table: classTable, Partition: partition, Key: key}, &codec.Empty{})
 	}
 	entry.ClassPartition = partition
 }
 
 // ListClasses returns the classes of the shard's entries, with one seek for each. Those of one scheme are
 // ordered by size. It omits released entries.
-func ListClasses(reader *shard.Reader) (classes []redundancy.Class) {
+func ListClasses(reader *fsm.Reader) (classes []redundancy.Class) {
 	for next, isFound := uint64(0), true; isFound; {
 		isFound = false
-		for row := range reader.Scan(shard.Row{Table: classTable, Partition: next}) {
+		for row := range reader.Scan(fsm.Row{Table: classTable, Partition: next}) {
 			classes = append(classes, decodeClass(row.Partition))
 			next, isFound = row.Partition+1, true
 			break
@@ -85,22 +87,22 @@ func ListClasses(reader *shard.Reader) (classes []redundancy.Class) {
 }
 
 // CountEntries returns the number of the shard's entries of class.
-func CountEntries(reader *shard.Reader, class redundancy.Class) (count int64) {
+func CountEntries(reader *fsm.Reader, class redundancy.Class) (count int64) {
 	for range scanClass(reader, class, "") {
 		count++
 	}
 	return count
 }
 
-func scanClass(reader *shard.Reader, class redundancy.Class, first shard.Key) iter.Seq2[shard.Row, []byte] {
-	start := shard.Row{Table: classTable, Partition: encodeClass(class), Key: first}
-	return reader.ScanUntil(start, shard.Row{Table: classTable, Partition: start.Partition + 1})
+func scanClass(reader *fsm.Reader, class redundancy.Class, first shard.Key) iter.Seq2[fsm.Row, []byte] {
+	start := fsm.Row{Table: classTable, Partition: encodeClass(class), Key: first}
+	return reader.ScanUntil(start, fsm.Row{Table: classTable, Partition: start.Partition + 1})
 }
 
 // ReadClass returns a page of the content of class from the key first onward, and the key at which to
 // continue, or "". It omits content that was committed in dueEpoch or later.
 func ReadClass(
-	reader *shard.Reader, class redundancy.Class, first shard.Key, dueEpoch core.Epoch,
+	reader *fsm.Reader, class redundancy.Class, first shard.Key, dueEpoch core.Epoch,
 ) (page []core.Content, next shard.Key) {
 	for row := range scanClass(reader, class, first) {
 		if len(page) == classPageSize {
@@ -115,9 +117,9 @@ func ReadClass(
 
 // ClassifyEntries gives a row in classTable to the leader's entries that format 1 has written. A marker
 // then records the range that it has covered, so that later leaders skip the scan.
-func ClassifyEntries(ctx context.Context, leader *shard.Leader) error {
+func ClassifyEntries(ctx context.Context, leader *multiraft.Leader) error {
 	descriptor, hasMarker := leader.GetStatus().Descriptor, false
-	err := leader.Read(func(reader *shard.Reader) { hasMarker = isClassified(reader) })
+	err := leader.Read(func(reader *fsm.Reader) { hasMarker = isClassified(reader) })
 	if err != nil || hasMarker {
 		return err
 	}
@@ -131,45 +133,45 @@ func ClassifyEntries(ctx context.Context, leader *shard.Leader) error {
 		return fmt.Errorf("%w: shard %s changed during the scan", core.ErrUnavailable, descriptor.ID)
 	}
 	if pageCount > 1 { // or else the scan costs less than the marker
-		_, err = markClassifiedCommand.Call(ctx, leader.Router(), shard.Header{Key: descriptor.Start}, &descriptor.End)
+		_, err = markClassifiedCommand.Call(ctx, leader.Router(), fsm.Header{Key: descriptor.Start}, &descriptor.End)
 	}
 	return err
 }
 
 // isClassified reports whether a marker shows that every entry of the shard has its row in classTable.
-func isClassified(reader *shard.Reader) bool {
+func isClassified(reader *fsm.Reader) bool {
 	var end shard.Key
 	descriptor := reader.Descriptor()
-	return reader.Get(shard.Row{Table: classifiedTable, Key: descriptor.Start}, &end) && end == descriptor.End
+	return reader.Get(fsm.Row{Table: classifiedTable, Key: descriptor.Start}, &end) && end == descriptor.End
 }
 
-func classifyPage(ctx context.Context, leader *shard.Leader, first shard.Key) (next shard.Key, _ error) {
-	var calls []shard.Call[codec.Empty, codec.Empty]
-	err := leader.Read(func(reader *shard.Reader) {
+func classifyPage(ctx context.Context, leader *multiraft.Leader, first shard.Key) (next shard.Key, _ error) {
+	var calls []fsm.Call[codec.Empty, codec.Empty]
+	err := leader.Read(func(reader *fsm.Reader) {
 		rowCount := 0
-		for row, value := range reader.Scan(shard.Row{Table: entryTable, Key: first}) {
+		for row, value := range reader.Scan(fsm.Row{Table: entryTable, Key: first}) {
 			if rowCount++; rowCount > classPageSize {
 				next = row.Key
 				return
 			}
 			var entry Entry
 			if reader.Decode(value, &entry); entry.ClassPartition != encodeClass(entry.GetClass()) {
-				calls = append(calls, shard.Call[codec.Empty, codec.Empty]{Header: shard.Header{Key: row.Key}})
+				calls = append(calls, fsm.Call[codec.Empty, codec.Empty]{Header: fsm.Header{Key: row.Key}})
 			}
 		}
 	})
 	classifyCommand.CallBatch(ctx, leader.Router(), calls)
-	return next, cmp.Or(err, cmp.Or(shard.ListErrors(calls)...), ctx.Err())
+	return next, cmp.Or(err, cmp.Or(fsm.ListErrors(calls)...), ctx.Err())
 }
 
-func applyClassify(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {
+func applyClassify(tx *fsm.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {
 	if entry, exists := getEntry(&tx.Reader, key); exists {
 		setEntry(tx, key, &entry)
 	}
 	return codec.Empty{}, nil
 }
 
-func applyMarkClassified(tx *shard.Transaction, start shard.Key, end *shard.Key) (codec.Empty, error) {
-	tx.Set(shard.Row{Table: classifiedTable, Key: start}, end)
+func applyMarkClassified(tx *fsm.Transaction, start shard.Key, end *shard.Key) (codec.Empty, error) {
+	tx.Set(fsm.Row{Table: classifiedTable, Key: start}, end)
 	return codec.Empty{}, nil
 }

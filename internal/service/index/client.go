@@ -11,19 +11,21 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // Client calls the index shards. It is safe for concurrent use.
 type Client struct {
-	router     *shard.Router
+	router     *routing.Router
 	claimPolls singleflight.Group
 	// waiterCount is the number of running calls of AwaitClaim.
 	waiterCount atomic.Int64
 }
 
 // NewClient returns a client that calls through router.
-func NewClient(router *shard.Router) *Client { return &Client{router: router} }
+func NewClient(router *routing.Router) *Client { return &Client{router: router} }
 
 // Answer is an entry, or the reason why there is none.
 type Answer struct {
@@ -47,17 +49,17 @@ func (c *Client) RenewEntries(ctx context.Context, fingerprints []core.Fingerpri
 	return c.requestEntries(ctx, renewEntryCommand.CallBatch, fingerprints)
 }
 
-type entryCall = shard.Call[codec.Empty, Entry]
+type entryCall = fsm.Call[codec.Empty, Entry]
 
 func (c *Client) requestEntries(
-	ctx context.Context, callBatch func(context.Context, *shard.Router, []entryCall), fingerprints []core.Fingerprint,
+	ctx context.Context, callBatch func(context.Context, *routing.Router, []entryCall), fingerprints []core.Fingerprint,
 ) []Answer {
 	// The saves of a popular content share one call, since each would decode the entry and may encode it.
 	calls, callIndexes := make([]entryCall, 0, len(fingerprints)), map[core.Fingerprint]int{}
 	for _, fingerprint := range fingerprints {
 		if _, isRequested := callIndexes[fingerprint]; !isRequested {
 			callIndexes[fingerprint] = len(calls)
-			calls = append(calls, entryCall{Header: shard.Header{Key: EncodeKey(fingerprint)}})
+			calls = append(calls, entryCall{Header: fsm.Header{Key: EncodeKey(fingerprint)}})
 		}
 	}
 	callBatch(ctx, c.router, calls)
@@ -72,10 +74,10 @@ func (c *Client) requestEntries(
 // RestoreRefs adds those of refs that their entries lack. No acquisition of one may be queued. A content in
 // sizes that has no entry gets one without blobs.
 func (c *Client) RestoreRefs(ctx context.Context, refs []Ref, sizes map[core.Fingerprint]int64) error {
-	calls := make([]shard.Call[acquireRequest, codec.Empty], len(refs))
+	calls := make([]fsm.Call[acquireRequest, codec.Empty], len(refs))
 	epoch := c.router.Endpoint().Epochs().Now()
 	for index, ref := range refs {
-		calls[index].Header = shard.Header{
+		calls[index].Header = fsm.Header{
 			Key: EncodeKey(ref.Fingerprint), ID: core.NewID[core.CommandID](), Epoch: epoch,
 		}
 		calls[index].Request = acquireRequest{Ref: ref.ID, Path: ref.Path, Commit: commitRequest{Size: sizes[ref.Fingerprint]}}
@@ -115,10 +117,10 @@ func (c *Client) FindMissingRefs(ctx context.Context, refs []Ref) (missing []Ref
 	return missing, nil
 }
 
-func listRefCalls[Response any](refs []Ref) []shard.Call[core.RefID, Response] {
-	calls := make([]shard.Call[core.RefID, Response], len(refs))
+func listRefCalls[Response any](refs []Ref) []fsm.Call[core.RefID, Response] {
+	calls := make([]fsm.Call[core.RefID, Response], len(refs))
 	for index, ref := range refs {
-		calls[index].Header = shard.Header{Key: EncodeKey(ref.Fingerprint), Epoch: ref.Epoch}
+		calls[index].Header = fsm.Header{Key: EncodeKey(ref.Fingerprint), Epoch: ref.Epoch}
 		calls[index].Request = ref.ID
 	}
 	return calls
@@ -131,14 +133,14 @@ func (c *Client) RequestRepairs(ctx context.Context, fingerprints []core.Fingerp
 		calls[index].Key, calls[index].Request = EncodeKey(fingerprint), core.NewID[core.CommandID]()
 	}
 	requestRepairCommand.CallBatch(ctx, c.router, calls)
-	return cmp.Or(shard.ListErrors(calls)...)
+	return cmp.Or(fsm.ListErrors(calls)...)
 }
 
 // AwaitRepair has the index leader make some content durable, and then returns its listed blobs. The
 // repair may have begun before the call. It returns core.ErrContentMissing if no source is left.
 func (c *Client) AwaitRepair(ctx context.Context, fingerprint core.Fingerprint) (core.Content, error) {
 	for {
-		repaired, err := repairQuery.Call(ctx, c.router, shard.Header{Key: EncodeKey(fingerprint)}, &codec.Empty{})
+		repaired, err := repairQuery.Call(ctx, c.router, fsm.Header{Key: EncodeKey(fingerprint)}, &codec.Empty{})
 		if err != nil || len(repaired.ListLocations()) > 0 {
 			return repaired, err
 		}
@@ -146,8 +148,8 @@ func (c *Client) AwaitRepair(ctx context.Context, fingerprint core.Fingerprint) 
 }
 
 // ScanEntries yields all entries in fingerprint order.
-func (c *Client) ScanEntries(ctx context.Context) iter.Seq2[[]shard.Record[Entry], error] {
-	return shard.ScanTable[Entry](ctx, c.router, shard.Index, entryTable)
+func (c *Client) ScanEntries(ctx context.Context) iter.Seq2[[]fsm.Record[Entry], error] {
+	return fsm.ScanTable[Entry](ctx, c.router, shard.Index, entryTable)
 }
 
 // ScanRefs yields all refs, or only the pending ones.
@@ -157,7 +159,7 @@ func (c *Client) ScanRefs(ctx context.Context, onlyPending bool) iter.Seq2[[]Ref
 		table = pendingTable
 	}
 	return func(yield func([]Ref, error) bool) {
-		for records, err := range shard.ScanTable[refValue](ctx, c.router, shard.Index, table) {
+		for records, err := range fsm.ScanTable[refValue](ctx, c.router, shard.Index, table) {
 			refs := make([]Ref, len(records))
 			for index, record := range records {
 				refs[index] = newRef(record.Row, record.Value)
@@ -171,6 +173,6 @@ func (c *Client) ScanRefs(ctx context.Context, onlyPending bool) iter.Seq2[[]Ref
 
 // ListNodeBlobs yields the blobs that entries list on node, in fingerprint order. A record's ID is
 // the blob ID.
-func (c *Client) ListNodeBlobs(ctx context.Context, node core.NodeID) iter.Seq2[[]shard.Record[codec.Empty], error] {
-	return shard.ScanPartition[codec.Empty](ctx, c.router, shard.Index, nodeTable, uint64(node))
+func (c *Client) ListNodeBlobs(ctx context.Context, node core.NodeID) iter.Seq2[[]fsm.Record[codec.Empty], error] {
+	return fsm.ScanPartition[codec.Empty](ctx, c.router, shard.Index, nodeTable, uint64(node))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -38,7 +39,7 @@ func deriveCommitID(ref core.RefID) core.CommandID {
 
 // findCommitResult derives the result from the Acquire of the same ref, which has listed the blobs unless a Commit
 // had. A node that was retired since then counts too, which only makes the save wait for a repair.
-func findCommitResult(reader *shard.Reader, header shard.Header, request *commitRequest) *commitResult {
+func findCommitResult(reader *fsm.Reader, header fsm.Header, request *commitRequest) *commitResult {
 	header.ID[len(header.ID)-1]-- // undoes deriveCommitID
 	if findAcquireResult(reader, header, nil) == nil && !reader.HasResult(header) {
 		return nil
@@ -83,11 +84,11 @@ func (c *Client) CommitAll(ctx context.Context, acquisitions []Acquisition) []Co
 	return results
 }
 
-func listCommitCalls(acquisitions []Acquisition) []shard.Call[commitRequest, commitResult] {
-	calls := make([]shard.Call[commitRequest, commitResult], len(acquisitions))
+func listCommitCalls(acquisitions []Acquisition) []fsm.Call[commitRequest, commitResult] {
+	calls := make([]fsm.Call[commitRequest, commitResult], len(acquisitions))
 	for index, acquisition := range acquisitions {
 		ref := acquisition.Ref
-		calls[index].Header = shard.Header{Key: ref.GetKey(), ID: deriveCommitID(ref.ID), Epoch: ref.Epoch}
+		calls[index].Header = fsm.Header{Key: ref.GetKey(), ID: deriveCommitID(ref.ID), Epoch: ref.Epoch}
 		calls[index].Request = newCommitRequest(acquisition.Sealed)
 	}
 	return calls
@@ -105,11 +106,11 @@ func (c *Client) AcquireRefs(ctx context.Context, acquisitions []Acquisition) (i
 	return isDone
 }
 
-func listAcquireCalls(acquisitions []Acquisition) []shard.Call[acquireRequest, codec.Empty] {
-	calls := make([]shard.Call[acquireRequest, codec.Empty], len(acquisitions))
+func listAcquireCalls(acquisitions []Acquisition) []fsm.Call[acquireRequest, codec.Empty] {
+	calls := make([]fsm.Call[acquireRequest, codec.Empty], len(acquisitions))
 	for index, acquisition := range acquisitions {
 		ref := acquisition.Ref
-		calls[index].Header = shard.Header{Key: ref.GetKey(), ID: core.CommandID(ref.ID), Epoch: ref.Epoch}
+		calls[index].Header = fsm.Header{Key: ref.GetKey(), ID: core.CommandID(ref.ID), Epoch: ref.Epoch}
 		calls[index].Request = acquireRequest{Ref: ref.ID, Path: ref.Path, Commit: newCommitRequest(acquisition.Sealed)}
 	}
 	return calls
@@ -117,7 +118,7 @@ func listAcquireCalls(acquisitions []Acquisition) []shard.Call[acquireRequest, c
 
 // applyCommit lists the blobs also if the entry exists. Their link may be acknowledged, and nothing
 // here shows that the other blobs are intact. Repair verifies them all, and trims the surplus.
-func (l blobLister) applyCommit(tx *shard.Transaction, key shard.Key, request *commitRequest) (commitResult, error) {
+func (l blobLister) applyCommit(tx *fsm.Transaction, key shard.Key, request *commitRequest) (commitResult, error) {
 	added := omitRetiredNodes(&tx.Reader, request.Replicas)
 	entry, exists := getEntry(&tx.Reader, key)
 	if exists {

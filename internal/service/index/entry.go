@@ -6,6 +6,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -28,8 +29,8 @@ func DecodeKey(key shard.Key) (fingerprint core.Fingerprint) {
 	return fingerprint
 }
 
-func getEntry(reader *shard.Reader, key shard.Key) (entry Entry, exists bool) {
-	exists = reader.Get(shard.Row{Table: entryTable, Key: key}, &entry)
+func getEntry(reader *fsm.Reader, key shard.Key) (entry Entry, exists bool) {
+	exists = reader.Get(fsm.Row{Table: entryTable, Key: key}, &entry)
 	return entry, exists
 }
 
@@ -38,17 +39,17 @@ func (e *Entry) measureCounters() shard.Counters {
 	return shard.Counters{Rows: 1 + e.RefCount, Items: 1, Bytes: e.Size}
 }
 
-func setEntry(tx *shard.Transaction, key shard.Key, entry *Entry) {
+func setEntry(tx *fsm.Transaction, key shard.Key, entry *Entry) {
 	if !tx.IsFormat1() { // other voters may have applied the command before their upgrade
 		moveClassRow(tx, key, entry, encodeClass(entry.GetClass()))
 	}
-	tx.Set(shard.Row{Table: entryTable, Key: key}, entry)
+	tx.Set(fsm.Row{Table: entryTable, Key: key}, entry)
 }
 
 // lookUpEntry is getEntry with a LinkEpoch. While the entry has refs, that is the logged epoch, because
 // the release of the last ref raises ReleaseEpoch to it. The node's own epoch would not do: the log may
 // lag behind it.
-func lookUpEntry(reader *shard.Reader, key shard.Key) (Entry, bool) {
+func lookUpEntry(reader *fsm.Reader, key shard.Key) (Entry, bool) {
 	entry, exists := getEntry(reader, key)
 	entry.LinkEpoch, entry.Generation = reader.LoggedEpoch(), reader.Descriptor().Generation
 	if entry.RefCount == 0 {
@@ -57,7 +58,7 @@ func lookUpEntry(reader *shard.Reader, key shard.Key) (Entry, bool) {
 	return entry, exists
 }
 
-func serveLookup(_ context.Context, reader *shard.Reader, key shard.Key, _ *codec.Empty) (Entry, error) {
+func serveLookup(_ context.Context, reader *fsm.Reader, key shard.Key, _ *codec.Empty) (Entry, error) {
 	entry, exists := lookUpEntry(reader, key)
 	if !exists {
 		return entry, newMissingError(key)
@@ -69,19 +70,19 @@ func newMissingError(key shard.Key) error {
 	return fmt.Errorf("%w: SHA-256 %s", core.ErrContentMissing, DecodeKey(key))
 }
 
-func requestRepair(tx *shard.Transaction, key shard.Key, requestID [16]byte) {
-	tx.Set(shard.Row{Table: repairTable, Key: key}, new(core.CommandID(requestID)))
+func requestRepair(tx *fsm.Transaction, key shard.Key, requestID [16]byte) {
+	tx.Set(fsm.Row{Table: repairTable, Key: key}, new(core.CommandID(requestID)))
 }
 
-func applyRequestRepair(tx *shard.Transaction, key shard.Key, requestID *core.CommandID) (codec.Empty, error) {
+func applyRequestRepair(tx *fsm.Transaction, key shard.Key, requestID *core.CommandID) (codec.Empty, error) {
 	requestRepair(tx, key, *requestID)
 	return codec.Empty{}, nil
 }
 
 // applyFinishRepair keeps a request that was made after the finished check began.
-func applyFinishRepair(tx *shard.Transaction, key shard.Key, requestID *core.CommandID) (codec.Empty, error) {
+func applyFinishRepair(tx *fsm.Transaction, key shard.Key, requestID *core.CommandID) (codec.Empty, error) {
 	var latest core.CommandID
-	if row := (shard.Row{Table: repairTable, Key: key}); tx.Get(row, &latest) && latest == *requestID {
+	if row := (fsm.Row{Table: repairTable, Key: key}); tx.Get(row, &latest) && latest == *requestID {
 		tx.Delete(row)
 	}
 	return codec.Empty{}, nil

@@ -7,6 +7,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -30,7 +31,7 @@ func (c *Client) FenceShards(
 // fenceShard returns the end of the shard that has key. It writes only if the floor is too low, so that nodes
 // that have started together share one log entry. Floors only rise, so a stale report is safe.
 func (c *Client) fenceShard(ctx context.Context, key shard.Key, epoch core.Epoch) (shard.Key, error) {
-	header := shard.Header{Key: key}
+	header := fsm.Header{Key: key}
 	report, err := floorQuery.Call(ctx, c.router, header, &codec.Empty{})
 	if err != nil || report.Floor > epoch {
 		return report.End, err
@@ -38,7 +39,7 @@ func (c *Client) fenceShard(ctx context.Context, key shard.Key, epoch core.Epoch
 	return fenceCommand.Call(ctx, c.router, header, &epoch)
 }
 
-func serveFloor(_ context.Context, reader *shard.Reader, _ shard.Key, _ *codec.Empty) (floorReport, error) {
+func serveFloor(_ context.Context, reader *fsm.Reader, _ shard.Key, _ *codec.Empty) (floorReport, error) {
 	report := floorReport{End: reader.Descriptor().End}
 	if reader.LoggedEpoch() != 0 { // The next log entry resets a floor of format 1.
 		report.Floor = reader.Floor()
@@ -46,7 +47,7 @@ func serveFloor(_ context.Context, reader *shard.Reader, _ shard.Key, _ *codec.E
 	return report, nil
 }
 
-func applyFence(tx *shard.Transaction, _ shard.Key, epoch *core.Epoch) (shard.Key, error) {
+func applyFence(tx *fsm.Transaction, _ shard.Key, epoch *core.Epoch) (shard.Key, error) {
 	tx.Fence(*epoch)
 	return tx.Descriptor().End, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -24,53 +25,53 @@ import (
 // The key of every table is the 32 bytes of a fingerprint.
 const (
 	// entryTable holds an Entry.
-	entryTable shard.Table = 1
+	entryTable fsm.Table = 1
 	// refTable holds a refValue for each ref ID.
-	refTable = 2 | shard.WithID
+	refTable = 2 | fsm.WithID
 	// pendingTable repeats the rows of the refs that format 1 left unconfirmed, partitioned by their epoch.
-	pendingTable = 3 | shard.Partitioned | shard.WithID
+	pendingTable = 3 | fsm.Partitioned | fsm.WithID
 	// unreferencedTable lists the entries without refs, partitioned by Entry.ReleaseEpoch.
-	unreferencedTable = 4 | shard.Partitioned
+	unreferencedTable = 4 | fsm.Partitioned
 	// nodeTable lists the IDs of the listed blobs, partitioned by node.
-	nodeTable = 5 | shard.Partitioned | shard.WithID
+	nodeTable = 5 | fsm.Partitioned | fsm.WithID
 	// repairTable lists the entries whose replicas need a check, each with a core.CommandID that
 	// differs for each request.
-	repairTable shard.Table = 6
+	repairTable fsm.Table = 6
 	// sharedTable lists the entries with several refs, partitioned by getShareClass.
-	sharedTable = 7 | shard.Partitioned
+	sharedTable = 7 | fsm.Partitioned
 	// classTable lists the entries that are not released, partitioned by Entry.ClassPartition.
-	classTable = 12 | shard.Partitioned
+	classTable = 12 | fsm.Partitioned
 	// classifiedTable holds, under the start of a range whose entries all have their row there, its end.
-	classifiedTable shard.Table = 13
+	classifiedTable fsm.Table = 13
 )
 
 var (
-	addRefCommand        = shard.NewCommand[addRefRequest, codec.Empty](shard.Index, 1)
-	confirmRefCommand    = shard.NewCommand[core.RefID, codec.Empty](shard.Index, 2)
-	releaseRefCommand    = shard.NewCommand[core.RefID, codec.Empty](shard.Index, 3)
-	reclaimCommand       = shard.NewCommand[codec.Empty, codec.Empty](shard.Index, 4)
-	relistCommand        = shard.NewCommand[relistRequest, codec.Empty](shard.Index, 5)
-	requestRepairCommand = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 6)
-	finishRepairCommand  = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 7)
-	fenceCommand         = shard.NewCommand[core.Epoch, shard.Key](shard.Index, 16)
-	commitCommand        = shard.NewCommand[commitRequest, commitResult](shard.Index, 17)
-	acquireCommand       = shard.NewCommand[acquireRequest, codec.Empty](shard.Index, 18)
-	renewEntryCommand    = shard.NewCommand[codec.Empty, Entry](shard.Index, 19)
-	restoreRefCommand    = shard.NewCommand[acquireRequest, codec.Empty](shard.Index, 20)
-	recordMD5Command     = shard.NewCommand[recordMD5Request, codec.Empty](shard.Index, 31)
-	lookupQuery          = shard.NewQuery[codec.Empty, Entry](shard.Index, 8)
-	refQuery             = shard.NewQuery[core.RefID, refValue](shard.Index, 9)
-	claimQuery           = shard.NewQuery[claimRequest, claimResponse](shard.Index, 10).AllowStale()
-	renewQuery           = shard.NewQuery[renewRequest, codec.Empty](shard.Index, 11).AllowStale()
-	repairQuery          = shard.NewQuery[codec.Empty, core.Content](shard.Index, 14).AllowStale()
-	floorQuery           = shard.NewQuery[codec.Empty, floorReport](shard.Index, 60).AllowStale()
-	rankingQuery         = shard.NewQuery[codec.Empty, ranking](shard.Index, 15).AllowStale()
+	addRefCommand        = fsm.NewCommand[addRefRequest, codec.Empty](shard.Index, 1)
+	confirmRefCommand    = fsm.NewCommand[core.RefID, codec.Empty](shard.Index, 2)
+	releaseRefCommand    = fsm.NewCommand[core.RefID, codec.Empty](shard.Index, 3)
+	reclaimCommand       = fsm.NewCommand[codec.Empty, codec.Empty](shard.Index, 4)
+	relistCommand        = fsm.NewCommand[relistRequest, codec.Empty](shard.Index, 5)
+	requestRepairCommand = fsm.NewCommand[core.CommandID, codec.Empty](shard.Index, 6)
+	finishRepairCommand  = fsm.NewCommand[core.CommandID, codec.Empty](shard.Index, 7)
+	fenceCommand         = fsm.NewCommand[core.Epoch, shard.Key](shard.Index, 16)
+	commitCommand        = fsm.NewCommand[commitRequest, commitResult](shard.Index, 17)
+	acquireCommand       = fsm.NewCommand[acquireRequest, codec.Empty](shard.Index, 18)
+	renewEntryCommand    = fsm.NewCommand[codec.Empty, Entry](shard.Index, 19)
+	restoreRefCommand    = fsm.NewCommand[acquireRequest, codec.Empty](shard.Index, 20)
+	recordMD5Command     = fsm.NewCommand[recordMD5Request, codec.Empty](shard.Index, 31)
+	lookupQuery          = fsm.NewQuery[codec.Empty, Entry](shard.Index, 8)
+	refQuery             = fsm.NewQuery[core.RefID, refValue](shard.Index, 9)
+	claimQuery           = fsm.NewQuery[claimRequest, claimResponse](shard.Index, 10).AllowStale()
+	renewQuery           = fsm.NewQuery[renewRequest, codec.Empty](shard.Index, 11).AllowStale()
+	repairQuery          = fsm.NewQuery[codec.Empty, core.Content](shard.Index, 14).AllowStale()
+	floorQuery           = fsm.NewQuery[codec.Empty, floorReport](shard.Index, 60).AllowStale()
+	rankingQuery         = fsm.NewQuery[codec.Empty, ranking](shard.Index, 15).AllowStale()
 
-	classifyCommand       = shard.NewCommand[codec.Empty, codec.Empty](shard.Index, 50)
-	markClassifiedCommand = shard.NewCommand[shard.Key, codec.Empty](shard.Index, 51)
+	classifyCommand       = fsm.NewCommand[codec.Empty, codec.Empty](shard.Index, 50)
+	markClassifiedCommand = fsm.NewCommand[shard.Key, codec.Empty](shard.Index, 51)
 
 	// Deletions holds the node of each unlisted blob, by fingerprint and blob ID, until it is deleted.
-	Deletions = shard.NewOutbox[core.NodeID](shard.Index, shard.OutboxTable)
+	Deletions = fsm.NewOutbox[core.NodeID](shard.Index, fsm.OutboxTable)
 
 	// BlobResolver decides whether the entry of a fingerprint lists a blob.
 	BlobResolver = fence.NewResolver(shard.Index, 12, 13)

@@ -8,6 +8,8 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -25,8 +27,8 @@ const (
 )
 
 var (
-	sumsQuery    = shard.NewQuery[sumsRequest, sumsResponse](shard.Index, 70)
-	bucketsQuery = shard.NewQuery[bucketsRequest, bucketsResponse](shard.Index, 75)
+	sumsQuery    = fsm.NewQuery[sumsRequest, sumsResponse](shard.Index, 70)
+	bucketsQuery = fsm.NewQuery[bucketsRequest, bucketsResponse](shard.Index, 75)
 )
 
 type sumsRequest struct {
@@ -66,7 +68,7 @@ type Catalog interface {
 
 // Inventory compares the Catalog of Node with the blobs that entries list there.
 type Inventory struct {
-	Router  *shard.Router
+	Router  *routing.Router
 	Node    core.NodeID
 	Catalog Catalog
 	// IsScrub makes the index recompute its sums from its rows.
@@ -103,7 +105,7 @@ func findEndBucket(end shard.Key) blob.Bucket {
 func (v *Inventory) findDifferingBuckets(ctx context.Context) ([]blob.Bucket, error) {
 	differences, request := blob.KeySums{}, &sumsRequest{Node: v.Node, IsScrub: v.IsScrub}
 	for start := shard.Key(""); ; core.Sleep(ctx, v.Pause) {
-		listed, err := sumsQuery.Call(ctx, v.Router, shard.Header{Key: start}, request)
+		listed, err := sumsQuery.Call(ctx, v.Router, fsm.Header{Key: start}, request)
 		if err != nil {
 			return nil, err
 		}
@@ -130,7 +132,7 @@ func (v *Inventory) compareBuckets(
 	for _, bucket := range buckets {
 		request.Buckets = append(request.Buckets, uint32(bucket))
 	}
-	response, err := bucketsQuery.Call(ctx, v.Router, shard.Header{Key: start}, request)
+	response, err := bucketsQuery.Call(ctx, v.Router, fsm.Header{Key: start}, request)
 	if err != nil {
 		return "", err
 	}
@@ -159,12 +161,12 @@ func (v *Inventory) compareBuckets(
 	return response.Next, visit(absent, unlisted)
 }
 
-func decodeBlobKey(row shard.Row) blob.Key {
+func decodeBlobKey(row fsm.Row) blob.Key {
 	return blob.Key{Fingerprint: DecodeKey(row.Key), ID: row.ID}
 }
 
 func serveBuckets(
-	_ context.Context, reader *shard.Reader, start shard.Key, request *bucketsRequest,
+	_ context.Context, reader *fsm.Reader, start shard.Key, request *bucketsRequest,
 ) (bucketsResponse, error) {
 	response, previous := bucketsResponse{Next: reader.Descriptor().End}, start
 	// The caller may have further buckets in this shard.

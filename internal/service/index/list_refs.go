@@ -6,6 +6,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/refsum"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -15,8 +16,8 @@ var RefScanner = refsum.NewScanner(shard.Index, 71)
 // ListRefs yields the refs of one content that have an ID above after, in order. An error is the last item.
 func (c *Client) ListRefs(ctx context.Context, fingerprint core.Fingerprint, after core.RefID) iter.Seq2[Ref, error] {
 	return func(yield func(Ref, error) bool) {
-		start := shard.Row{Table: refTable, Key: EncodeKey(fingerprint), ID: after}
-		for records, err := range shard.ScanKey[refValue](ctx, c.router, shard.Index, start) {
+		start := fsm.Row{Table: refTable, Key: EncodeKey(fingerprint), ID: after}
+		for records, err := range fsm.ScanKey[refValue](ctx, c.router, shard.Index, start) {
 			if err != nil {
 				yield(Ref{}, err)
 				return
@@ -31,10 +32,10 @@ func (c *Client) ListRefs(ctx context.Context, fingerprint core.Fingerprint, aft
 }
 
 // scanRefs is the refsum.Source of RefScanner.
-func scanRefs(reader *shard.Reader, first refsum.Position) iter.Seq2[refsum.Position, refsum.Ref] {
+func scanRefs(reader *fsm.Reader, first refsum.Position) iter.Seq2[refsum.Position, refsum.Ref] {
 	return func(yield func(refsum.Position, refsum.Ref) bool) {
 		var value refValue
-		for row, data := range reader.Scan(shard.Row{Table: refTable, Key: first.Key, ID: first.ID}) {
+		for row, data := range reader.Scan(fsm.Row{Table: refTable, Key: first.Key, ID: first.ID}) {
 			reader.Decode(data, &value)
 			if !yield(refsum.Position{Key: row.Key, ID: row.ID}, refsum.Ref(newRef(row, value))) {
 				return

@@ -9,13 +9,15 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // MachineConfig holds the parts of the index that reach the blob stores and the namespace.
 type MachineConfig struct {
 	// Tasks process the queues of the index, and deliver Deletions.
-	Tasks     []shard.Task
+	Tasks     []multiraft.Task
 	Watermark *watermark.Tracker
 	// Silence ends the claims of failed nodes.
 	Silence *rpc.SilenceDetector
@@ -27,12 +29,12 @@ type MachineConfig struct {
 }
 
 // NewMachine returns the index state machine.
-func NewMachine(config MachineConfig) *shard.Machine {
+func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	sums := &sumCaches{}
-	machine := &shard.Machine{
-		Kind: shard.Index, PrimaryTable: entryTable, Tasks: append(config.Tasks, sums.holdCache),
+	machine := &fsm.Machine{
+		Kind: shard.Index, PrimaryTable: entryTable,
 		GetFloorLimit: config.Watermark.RaiseToDueEpoch,
-		Measure: func(reader *shard.Reader, _ shard.Key, value []byte) shard.Counters {
+		Measure: func(reader *fsm.Reader, _ shard.Key, value []byte) shard.Counters {
 			var entry Entry
 			reader.Decode(value, &entry)
 			return entry.measureCounters()
@@ -69,21 +71,21 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	claimQuery.Handle(machine, claims.serveClaim)
 	renewQuery.Handle(machine, claims.serveRenew)
 	repairQuery.Handle(machine, func(
-		ctx context.Context, _ *shard.Reader, key shard.Key, _ *codec.Empty,
+		ctx context.Context, _ *fsm.Reader, key shard.Key, _ *codec.Empty,
 	) (core.Content, error) {
 		return config.PollRepair(ctx, DecodeKey(key))
 	})
 	outageQuery.Handle(machine, func(
-		_ context.Context, reader *shard.Reader, key shard.Key, outage *Outage,
+		_ context.Context, reader *fsm.Reader, key shard.Key, outage *Outage,
 	) (outagePage, error) {
 		return evaluateOutagePage(reader, config.GetTopology(), key, outage), nil
 	})
 	RefScanner.Handle(machine, scanRefs)
-	BlobResolver.Handle(machine, func(reader *shard.Reader, key shard.Key, id [16]byte) bool {
+	BlobResolver.Handle(machine, func(reader *fsm.Reader, key shard.Key, id [16]byte) bool {
 		entry, _ := getEntry(reader, key)
 		return slices.ContainsFunc(entry.ListLocations(), func(location core.Location) bool {
 			return location.Blob == id
 		})
 	})
-	return machine
+	return multiraft.HostedMachine{Machine: machine, Tasks: append(config.Tasks, sums.holdCache)}
 }

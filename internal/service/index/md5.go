@@ -5,6 +5,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -19,13 +20,13 @@ func (c *Client) RecordMD5Progress(ctx context.Context, fingerprint core.Fingerp
 }
 
 func (c *Client) sendMD5(ctx context.Context, fingerprint core.Fingerprint, request *recordMD5Request) error {
-	_, err := recordMD5Command.Call(ctx, c.router, shard.Header{Key: EncodeKey(fingerprint)}, request)
+	_, err := recordMD5Command.Call(ctx, c.router, fsm.Header{Key: EncodeKey(fingerprint)}, request)
 	return err
 }
 
 // applyRecordMD5 needs no command ID. The request follows from the bytes alone, so it is also true
 // of an entry that was reclaimed and created again.
-func applyRecordMD5(tx *shard.Transaction, key shard.Key, request *recordMD5Request) (codec.Empty, error) {
+func applyRecordMD5(tx *fsm.Transaction, key shard.Key, request *recordMD5Request) (codec.Empty, error) {
 	entry, exists := getEntry(&tx.Reader, key)
 	isAdvance := !request.MD5.IsZero() || request.Progress.Offset > entry.MD5Progress.Offset
 	if exists && entry.MD5.IsZero() && isAdvance {

@@ -8,6 +8,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -19,7 +21,7 @@ import (
 type sumCaches struct{ byShard sync.Map }
 
 type sumCache struct {
-	leader *shard.Leader
+	leader *multiraft.Leader
 	// term ends with the leadership.
 	term context.Context
 
@@ -36,7 +38,7 @@ type nodeSums struct {
 }
 
 // holdCache is the task that gives the shard a sumCache for one term.
-func (c *sumCaches) holdCache(ctx context.Context, leader *shard.Leader) {
+func (c *sumCaches) holdCache(ctx context.Context, leader *multiraft.Leader) {
 	id := leader.GetStatus().Descriptor.ID
 	cache := &sumCache{leader: leader, term: ctx, byNode: map[core.NodeID]*nodeSums{}}
 	c.byShard.Store(id, cache)
@@ -44,7 +46,7 @@ func (c *sumCaches) holdCache(ctx context.Context, leader *shard.Leader) {
 }
 
 // findCache returns nil unless the node leads the shard.
-func (c *sumCaches) findCache(reader *shard.Reader) *sumCache {
+func (c *sumCaches) findCache(reader *fsm.Reader) *sumCache {
 	if found, exists := c.byShard.Load(reader.Descriptor().ID); exists && found.(*sumCache).term.Err() == nil {
 		return found.(*sumCache)
 	}
@@ -52,7 +54,7 @@ func (c *sumCaches) findCache(reader *shard.Reader) *sumCache {
 }
 
 // recordChange must be called for every row that enters nodeTable, with a sign of 1, or leaves it, with -1.
-func (c *sumCaches) recordChange(tx *shard.Transaction, key shard.Key, location core.Location, sign int64) {
+func (c *sumCaches) recordChange(tx *fsm.Transaction, key shard.Key, location core.Location, sign int64) {
 	if cache := c.findCache(&tx.Reader); cache != nil {
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
@@ -63,10 +65,10 @@ func (c *sumCaches) recordChange(tx *shard.Transaction, key shard.Key, location 
 }
 
 func (c *sumCaches) serveSums(
-	_ context.Context, reader *shard.Reader, _ shard.Key, request *sumsRequest,
+	_ context.Context, reader *fsm.Reader, _ shard.Key, request *sumsRequest,
 ) (response sumsResponse, _ error) {
 	descriptor, cache := reader.Descriptor(), c.findCache(reader)
-	computeSums := func(reader *shard.Reader) blob.KeySums {
+	computeSums := func(reader *fsm.Reader) blob.KeySums {
 		sums := blob.KeySums{}
 		for row := range scanNodeRows(reader, request.Node) {
 			sums.AddKey(decodeBlobKey(row), 1)
@@ -93,7 +95,7 @@ func (c *sumCaches) serveSums(
 
 // fillCache keeps the current sums of the node, even incomplete ones, except in a scrub. It scans without the lock,
 // so that it delays no command.
-func (c *sumCache) fillCache(request *sumsRequest, generation uint64, computeSums func(*shard.Reader) blob.KeySums) {
+func (c *sumCache) fillCache(request *sumsRequest, generation uint64, computeSums func(*fsm.Reader) blob.KeySums) {
 	c.mu.Lock()
 	cached := c.byNode[request.Node]
 	c.mu.Unlock()
@@ -106,7 +108,7 @@ func (c *sumCache) fillCache(request *sumsRequest, generation uint64, computeSum
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.byNode[request.Node] = filled
-	}, func(reader *shard.Reader) {
+	}, func(reader *fsm.Reader) {
 		if reader.Descriptor().Generation == generation {
 			scanned = computeSums(reader)
 		}

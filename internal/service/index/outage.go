@@ -8,6 +8,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -21,7 +22,7 @@ const (
 	minOutageSourceRowCount = 64
 )
 
-var outageQuery = shard.NewQuery[Outage, outagePage](shard.Index, 72)
+var outageQuery = fsm.NewQuery[Outage, outagePage](shard.Index, 72)
 
 // Outage is a hypothetical loss of nodes. Its two lists are disjoint.
 type Outage struct {
@@ -56,7 +57,7 @@ func (c *Client) EvaluateOutage(ctx context.Context, outage Outage) (effect Outa
 }
 
 func evaluateOutagePage(
-	reader *shard.Reader, topology *redundancy.Topology, start shard.Key, outage *Outage,
+	reader *fsm.Reader, topology *redundancy.Topology, start shard.Key, outage *Outage,
 ) outagePage {
 	nodes := slices.DeleteFunc(slices.Concat(outage.Stopping, outage.Unavailable), func(node core.NodeID) bool {
 		return !ListsNode(reader, node)
@@ -69,7 +70,7 @@ func evaluateOutagePage(
 		if !exists || entry.GetClass().IsReleased {
 			continue
 		}
-		isQueued := reader.Get(shard.Row{Table: repairTable, Key: key}, new(core.CommandID))
+		isQueued := reader.Get(fsm.Row{Table: repairTable, Key: key}, new(core.CommandID))
 		if !outage.isSurvivedBy(entry.ToContent(DecodeKey(key)), isQueued) {
 			page.Effect.Unreadable, page.End = []core.Fingerprint{DecodeKey(key)}, reader.Descriptor().End
 			break
@@ -106,16 +107,16 @@ func (o *Outage) isSurvivedBy(content core.Content, isRepairQueued bool) bool {
 // class has parity. Replicas that await their final scheme are few, and are taken from their classes. For all other
 // classes the lowest parity decides: nothing is scanned if it covers len(nodes), and otherwise only keys are.
 func listOutageCandidates(
-	reader *shard.Reader, topology *redundancy.Topology, start shard.Key, nodes []core.NodeID,
+	reader *fsm.Reader, topology *redundancy.Topology, start shard.Key, nodes []core.NodeID,
 ) (candidates []shard.Key, end shard.Key) {
 	// Each row of a source adds its weight to its key, and a key whose sum exceeds minParity is a candidate.
 	type source struct {
-		rows   iter.Seq2[shard.Row, []byte]
+		rows   iter.Seq2[fsm.Row, []byte]
 		weight int
 	}
 	minParity := len(nodes)
 	decisiveWeight := minParity + 1
-	sources := []source{{reader.Scan(shard.Row{Table: repairTable, Key: start}), decisiveWeight}}
+	sources := []source{{reader.Scan(fsm.Row{Table: repairTable, Key: start}), decisiveWeight}}
 	if !isClassified(reader) {
 		minParity = 0
 	}

@@ -12,13 +12,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // outageFixture is one shard of a cluster whose three zones have the nodes 1 to 4, 5 to 8 and 9 to 12.
 type outageFixture struct {
 	tb    testing.TB
-	shard *shard.Standalone
+	shard *fsm.Standalone
 }
 
 var firstZone = []core.NodeID{1, 2, 3, 4}
@@ -38,8 +39,8 @@ func newOutageFixture(tb testing.TB) *outageFixture {
 		})
 	}
 	topology := redundancy.NewTopology(members, 1<<20)
-	machine := NewMachine(MachineConfig{GetTopology: func() *redundancy.Topology { return topology }})
-	return &outageFixture{tb, shard.NewStandalone(db, machine)}
+	machine := NewMachine(MachineConfig{GetTopology: func() *redundancy.Topology { return topology }}).Machine
+	return &outageFixture{tb, fsm.NewStandalone(db, machine)}
 }
 
 func newLocations(nodes ...core.NodeID) (locations []core.Location) {
@@ -49,8 +50,8 @@ func newLocations(nodes ...core.NodeID) (locations []core.Location) {
 	return locations
 }
 
-func newCommandHeader(fingerprint core.Fingerprint) shard.Header {
-	return shard.Header{Key: EncodeKey(fingerprint), ID: core.NewID[core.CommandID](), Epoch: 1}
+func newCommandHeader(fingerprint core.Fingerprint) fsm.Header {
+	return fsm.Header{Key: EncodeKey(fingerprint), ID: core.NewID[core.CommandID](), Epoch: 1}
 }
 
 func (f *outageFixture) commitReplicas(fingerprint core.Fingerprint, nodes ...core.NodeID) []core.Location {
@@ -75,13 +76,13 @@ func (f *outageFixture) addSpreadEntries(count int) {
 		first, second := core.NodeID(number%4), core.NodeID((number+1+number/4%3)%4)
 		f.addCodedEntry(fingerprint, 1+first, 1+second, 5+first, 5+second, 9+first, 9+second)
 	}
-	_, err := markClassifiedCommand.CallStandalone(f.shard, shard.Header{}, new(shard.Key))
+	_, err := markClassifiedCommand.CallStandalone(f.shard, fsm.Header{}, new(shard.Key))
 	require.NoError(f.tb, err)
 }
 
 func (f *outageFixture) evaluateOutage(outage Outage) (effect OutageEffect, pageCount int) {
 	for start := shard.Key(""); pageCount == 0 || start != ""; pageCount++ {
-		page, err := outageQuery.CallStandalone(f.shard, shard.Header{Key: start}, &outage)
+		page, err := outageQuery.CallStandalone(f.shard, fsm.Header{Key: start}, &outage)
 		require.NoError(f.tb, err)
 		effect.Unreadable = append(effect.Unreadable, page.Effect.Unreadable...)
 		effect.ReadEntryCount += page.Effect.ReadEntryCount

@@ -9,16 +9,19 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-func makeUnreferencedRow(key shard.Key, entry *Entry) shard.Row {
-	return shard.Row{Table: unreferencedTable, Partition: uint64(entry.ReleaseEpoch), Key: key}
+func makeUnreferencedRow(key shard.Key, entry *Entry) fsm.Row {
+	return fsm.Row{Table: unreferencedTable, Partition: uint64(entry.ReleaseEpoch), Key: key}
 }
 
 // postponeReclaim raises the ReleaseEpoch of an entry without refs to the logged epoch. The caller
 // writes the entry.
-func postponeReclaim(tx *shard.Transaction, key shard.Key, entry *Entry) {
+func postponeReclaim(tx *fsm.Transaction, key shard.Key, entry *Entry) {
 	if entry.RefCount > 0 || entry.ReleaseEpoch >= tx.LoggedEpoch() {
 		return
 	}
@@ -29,7 +32,7 @@ func postponeReclaim(tx *shard.Transaction, key shard.Key, entry *Entry) {
 	tx.Insert(makeUnreferencedRow(key, entry), &codec.Empty{})
 }
 
-func applyRenewEntry(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (Entry, error) {
+func applyRenewEntry(tx *fsm.Transaction, key shard.Key, _ *codec.Empty) (Entry, error) {
 	entry, exists := getEntry(&tx.Reader, key)
 	if !exists {
 		return entry, newMissingError(key)
@@ -44,7 +47,7 @@ func applyRenewEntry(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (Entr
 
 // applyReclaim fences the command's epoch, and removes the entry if no link can name it anymore. It
 // checks that now, because a ref may have come, and even gone, since the command was proposed.
-func (l blobLister) applyReclaim(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {
+func (l blobLister) applyReclaim(tx *fsm.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {
 	entry, exists := getEntry(&tx.Reader, key)
 	if !exists || entry.RefCount > 0 {
 		return codec.Empty{}, nil
@@ -58,14 +61,14 @@ func (l blobLister) applyReclaim(tx *shard.Transaction, key shard.Key, _ *codec.
 	coverage.Mark("entry reclaimed")
 	l.relistBlobs(tx, key, entry.ListLocations(), nil)
 	moveClassRow(tx, key, &entry, 0)
-	tx.Delete(shard.Row{Table: entryTable, Key: key})
+	tx.Delete(fsm.Row{Table: entryTable, Key: key})
 	tx.Delete(makeUnreferencedRow(key, &entry))
 	tx.Counters().Subtract(entry.measureCounters())
 	return codec.Empty{}, nil
 }
 
 // chooseReclaimOffset spreads the work that one step of the watermark makes due on all shards of a large cluster.
-func chooseReclaimOffset(router *shard.Router) time.Duration {
+func chooseReclaimOffset(router *routing.Router) time.Duration {
 	const shardsPerEpoch = 200
 	shardCount := min(router.Map().EstimateCount(shard.Index), shardsPerEpoch)
 	return rand.N(router.Endpoint().Epochs().Interval()) * time.Duration(shardCount) / shardsPerEpoch
@@ -73,17 +76,17 @@ func chooseReclaimOffset(router *shard.Router) time.Duration {
 
 // confirmLeader reports whether router knows a leader for key that has all refs below the watermark. A deposed one
 // lacks those that its successor has added, and a forced recovery would commit a Reclaim in its log.
-func confirmLeader(ctx context.Context, router *shard.Router, key shard.Key) bool {
-	_, err := router.Describe(ctx, shard.Index, key)
+func confirmLeader(ctx context.Context, router *routing.Router, key shard.Key) bool {
+	_, err := fsm.Describe(ctx, router, shard.Index, key)
 	return err == nil
 }
 
 // NewReclaimTask returns a task that removes the entries whose last ref was released below getDueEpoch.
-func NewReclaimTask(tracker *watermark.Tracker, getDueEpoch func() core.Epoch) shard.Task {
-	type reclaimCall = shard.Call[codec.Empty, codec.Empty]
-	return func(ctx context.Context, leader *shard.Leader) {
+func NewReclaimTask(tracker *watermark.Tracker, getDueEpoch func() core.Epoch) multiraft.Task {
+	type reclaimCall = fsm.Call[codec.Empty, codec.Empty]
+	return func(ctx context.Context, leader *multiraft.Leader) {
 		var dueEpoch core.Epoch
-		shard.Queue[reclaimCall]{
+		multiraft.Queue[reclaimCall]{
 			Table: unreferencedTable,
 			GetDueBound: func(ctx context.Context) uint64 {
 				previous := dueEpoch
@@ -92,8 +95,8 @@ func NewReclaimTask(tracker *watermark.Tracker, getDueEpoch func() core.Epoch) s
 				}
 				return uint64(min(getDueEpoch(), dueEpoch))
 			},
-			Decode: func(_ *shard.Reader, row shard.Row, _ []byte) reclaimCall {
-				return reclaimCall{Header: shard.Header{Key: row.Key, Epoch: core.Epoch(row.Partition)}}
+			Decode: func(_ *fsm.Reader, row fsm.Row, _ []byte) reclaimCall {
+				return reclaimCall{Header: fsm.Header{Key: row.Key, Epoch: core.Epoch(row.Partition)}}
 			},
 			Process: func(ctx context.Context, calls []reclaimCall) {
 				lastEpoch := calls[len(calls)-1].Epoch

@@ -9,6 +9,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/service/refsum"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -32,18 +33,18 @@ func ListRefItems(refs []Ref) []fence.Item {
 	return items
 }
 
-func newRef(row shard.Row, value refValue) Ref {
+func newRef(row fsm.Row, value refValue) Ref {
 	return Ref{Fingerprint: DecodeKey(row.Key), ID: row.ID, Path: value.Path, Epoch: value.Epoch}
 }
 
-func decodeRef(reader *shard.Reader, row shard.Row, data []byte) Ref {
+func decodeRef(reader *fsm.Reader, row fsm.Row, data []byte) Ref {
 	var value refValue
 	reader.Decode(data, &value)
 	return newRef(row, value)
 }
 
 // applyAcquire adds the ref of a link. The command's ID is the ref's, so it applies at most once.
-func applyAcquire(tx *shard.Transaction, key shard.Key, request *acquireRequest) (codec.Empty, error) {
+func applyAcquire(tx *fsm.Transaction, key shard.Key, request *acquireRequest) (codec.Empty, error) {
 	if len(request.Commit.Replicas) > 0 {
 		commitCommand.ApplyWithin(tx, key, deriveCommitID(request.Ref), &request.Commit)
 	}
@@ -57,9 +58,9 @@ func applyAcquire(tx *shard.Transaction, key shard.Key, request *acquireRequest)
 }
 
 // findAcquireResult finds a success in the ref that it has added. The release of that ref records the success.
-func findAcquireResult(reader *shard.Reader, header shard.Header, _ *acquireRequest) *codec.Empty {
+func findAcquireResult(reader *fsm.Reader, header fsm.Header, _ *acquireRequest) *codec.Empty {
 	var value refValue
-	if reader.Get(shard.Row{Table: refTable, Key: header.Key, ID: header.ID}, &value) && value.Epoch == header.Epoch {
+	if reader.Get(fsm.Row{Table: refTable, Key: header.Key, ID: header.ID}, &value) && value.Epoch == header.Epoch {
 		coverage.Mark("repeated command found its ref")
 		return &codec.Empty{}
 	}
@@ -68,8 +69,8 @@ func findAcquireResult(reader *shard.Reader, header shard.Header, _ *acquireRequ
 
 // applyRestoreRef is applyAcquire for a ref that the index may have already. If request has a size, which it lacks
 // before format 4, a missing entry is created without blobs. The ref then keeps the blobs of a later save.
-func applyRestoreRef(tx *shard.Transaction, key shard.Key, request *acquireRequest) (codec.Empty, error) {
-	if tx.Has(shard.Row{Table: refTable, Key: key, ID: request.Ref}) {
+func applyRestoreRef(tx *fsm.Transaction, key shard.Key, request *acquireRequest) (codec.Empty, error) {
+	if tx.Has(fsm.Row{Table: refTable, Key: key, ID: request.Ref}) {
 		return codec.Empty{}, nil
 	}
 	if _, exists := getEntry(&tx.Reader, key); !exists && request.Commit.Size > 0 {
@@ -83,14 +84,14 @@ func applyRestoreRef(tx *shard.Transaction, key shard.Key, request *acquireReque
 }
 
 // insertRef adds a ref that entry does not have, and writes entry.
-func insertRef(tx *shard.Transaction, key shard.Key, entry *Entry, id core.RefID, path core.Path) {
+func insertRef(tx *fsm.Transaction, key shard.Key, entry *Entry, id core.RefID, path core.Path) {
 	if entry.RefCount == 0 {
 		tx.Delete(makeUnreferencedRow(key, entry))
 		if !entry.IsNew {
 			coverage.Mark("unreferenced entry linked again")
 		}
 	}
-	tx.Insert(shard.Row{Table: refTable, Key: key, ID: id}, &refValue{Path: path, Epoch: tx.Epoch()})
+	tx.Insert(fsm.Row{Table: refTable, Key: key, ID: id}, &refValue{Path: path, Epoch: tx.Epoch()})
 	refsum.Ref{Fingerprint: DecodeKey(key), ID: id, Path: path, Epoch: tx.Epoch()}.RecordInsertion(tx)
 	tx.Counters().Rows++
 	updateShareClass(tx, key, entry.RefCount, entry.RefCount+1)
@@ -100,14 +101,14 @@ func insertRef(tx *shard.Transaction, key shard.Key, entry *Entry, id core.RefID
 }
 
 // applyReleaseRef removes a ref, if it exists.
-func applyReleaseRef(tx *shard.Transaction, key shard.Key, id *core.RefID) (codec.Empty, error) {
-	row := shard.Row{Table: refTable, Key: key, ID: *id}
+func applyReleaseRef(tx *fsm.Transaction, key shard.Key, id *core.RefID) (codec.Empty, error) {
+	row := fsm.Row{Table: refTable, Key: key, ID: *id}
 	var value refValue
 	if !tx.Get(row, &value) {
 		return codec.Empty{}, nil
 	}
 	tx.Delete(row)
-	tx.RecordSuccess(shard.Header{Key: key, ID: core.CommandID(*id), Epoch: value.Epoch})
+	tx.RecordSuccess(fsm.Header{Key: key, ID: core.CommandID(*id), Epoch: value.Epoch})
 	if pending := makePendingRow(key, *id, value.Epoch); tx.MayHaveRows(pendingTable) && tx.Has(pending) {
 		tx.Delete(pending)
 	}
@@ -124,7 +125,7 @@ func applyReleaseRef(tx *shard.Transaction, key shard.Key, id *core.RefID) (code
 	return codec.Empty{}, nil
 }
 
-func serveRef(_ context.Context, reader *shard.Reader, key shard.Key, id *core.RefID) (value refValue, _ error) {
-	reader.Get(shard.Row{Table: refTable, Key: key, ID: *id}, &value)
+func serveRef(_ context.Context, reader *fsm.Reader, key shard.Key, id *core.RefID) (value refValue, _ error) {
+	reader.Get(fsm.Row{Table: refTable, Key: key, ID: *id}, &value)
 	return value, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -32,10 +33,10 @@ func (c *Client) Relist(ctx context.Context, change Relisting) error {
 
 // RelistAll is Relist for each of changes, with one log write for each shard.
 func (c *Client) RelistAll(ctx context.Context, changes []Relisting) []error {
-	calls := make([]shard.Call[relistRequest, codec.Empty], len(changes))
+	calls := make([]fsm.Call[relistRequest, codec.Empty], len(changes))
 	for index, change := range changes {
 		key := EncodeKey(change.Expected.Fingerprint)
-		calls[index].Header = shard.Header{Key: key, ID: core.NewID[core.CommandID](), Epoch: change.Epoch}
+		calls[index].Header = fsm.Header{Key: key, ID: core.NewID[core.CommandID](), Epoch: change.Epoch}
 		calls[index].Request = relistRequest{
 			ExpectedReplicas: change.Expected.Replicas, ExpectedEncoding: change.Expected.Encoding,
 			Replicas: change.Content.Replicas, Encoding: change.Content.Encoding,
@@ -43,7 +44,7 @@ func (c *Client) RelistAll(ctx context.Context, changes []Relisting) []error {
 		}
 	}
 	relistCommand.CallBatch(ctx, c.router, calls)
-	return shard.ListErrors(calls)
+	return fsm.ListErrors(calls)
 }
 
 // blobLister applies the commands that list and unlist blobs.
@@ -54,7 +55,7 @@ type blobLister struct {
 
 // applyRelist implements safety rule 9: the blobs that the caller verified are all still listed, so no
 // other command has queued their deletion.
-func (l blobLister) applyRelist(tx *shard.Transaction, key shard.Key, request *relistRequest) (codec.Empty, error) {
+func (l blobLister) applyRelist(tx *fsm.Transaction, key shard.Key, request *relistRequest) (codec.Empty, error) {
 	entry, exists := getEntry(&tx.Reader, key)
 	current := entry.ToContent(DecodeKey(key))
 	expected := core.Content{Replicas: request.ExpectedReplicas, Encoding: request.ExpectedEncoding}
@@ -80,9 +81,9 @@ func (l blobLister) applyRelist(tx *shard.Transaction, key shard.Key, request *r
 }
 
 // relistBlobs updates nodeTable and queues the deletion of the blobs that are no longer listed.
-func (l blobLister) relistBlobs(tx *shard.Transaction, key shard.Key, before, after []core.Location) {
-	makeRow := func(location core.Location) shard.Row {
-		return shard.Row{Table: nodeTable, Partition: uint64(location.Node), Key: key, ID: location.Blob}
+func (l blobLister) relistBlobs(tx *fsm.Transaction, key shard.Key, before, after []core.Location) {
+	makeRow := func(location core.Location) fsm.Row {
+		return fsm.Row{Table: nodeTable, Partition: uint64(location.Node), Key: key, ID: location.Blob}
 	}
 	for _, location := range core.SubtractLocations(before, after) {
 		tx.Delete(makeRow(location))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -19,12 +20,12 @@ type retiredNodes struct {
 	Nodes []core.NodeID
 }
 
-var retireCommand = shard.NewCommand[retiredNodes, shard.Key](shard.Index, 40)
+var retireCommand = fsm.NewCommand[retiredNodes, shard.Key](shard.Index, 40)
 
 // RetireNodes keeps every index shard, permanently, from listing a further blob on one of nodes. It goes
 // from left to right, because a merge keeps the setting of the left shard.
 func (c *Client) RetireNodes(ctx context.Context, nodes []core.NodeID) (err error) {
-	for header := (shard.Header{}); ; {
+	for header := (fsm.Header{}); ; {
 		header.Key, err = retireCommand.Call(ctx, c.router, header, &retiredNodes{Nodes: nodes})
 		if err != nil || header.Key == "" {
 			return err
@@ -33,7 +34,7 @@ func (c *Client) RetireNodes(ctx context.Context, nodes []core.NodeID) (err erro
 }
 
 // applyRetire returns the start of the next shard.
-func applyRetire(tx *shard.Transaction, _ shard.Key, added *retiredNodes) (shard.Key, error) {
+func applyRetire(tx *fsm.Transaction, _ shard.Key, added *retiredNodes) (shard.Key, error) {
 	var retired retiredNodes
 	tx.GetSetting(&retired)
 	nodes := slices.Concat(retired.Nodes, added.Nodes)
@@ -43,7 +44,7 @@ func applyRetire(tx *shard.Transaction, _ shard.Key, added *retiredNodes) (shard
 }
 
 // omitRetiredNodes returns those of locations that may be listed.
-func omitRetiredNodes(reader *shard.Reader, locations []core.Location) []core.Location {
+func omitRetiredNodes(reader *fsm.Reader, locations []core.Location) []core.Location {
 	var retired retiredNodes
 	reader.GetSetting(&retired)
 	isRetired := func(location core.Location) bool { return slices.Contains(retired.Nodes, location.Node) }

@@ -9,7 +9,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/testsupport/scripttest"
 )
 
@@ -20,15 +20,15 @@ var scriptKey = EncodeKey(core.Fingerprint{1})
 
 func TestScripts(t *testing.T) {
 	scripttest.Suite{
-		NewMachine:   func() *shard.Machine { return NewMachine(MachineConfig{}) },
+		NewMachine:   func() *fsm.Machine { return NewMachine(MachineConfig{}).Machine },
 		RunCommand:   runScriptCommand,
 		DescribeRows: describeRows,
 	}.RunScripts(t)
 }
 
-func runScriptCommand(s *shard.Standalone, command scripttest.Command) (output string, err error) {
+func runScriptCommand(s *fsm.Standalone, command scripttest.Command) (output string, err error) {
 	ref, epoch, blobs := core.RefID(command.GetID("ref")), command.GetEpoch("epoch"), command.GetLocations("blobs")
-	header := shard.Header{Key: scriptKey, Epoch: epoch}
+	header := fsm.Header{Key: scriptKey, Epoch: epoch}
 	commit := commitRequest{Size: scriptContentSize, Replicas: blobs}
 	switch command.Name {
 	case "lookup":
@@ -90,7 +90,7 @@ func getEncoding(command scripttest.Command, name string) *core.Encoding {
 }
 
 // describeRows requires that the secondary tables agree with the entry.
-func describeRows(t *testing.T, reader *shard.Reader) (lines []string) {
+func describeRows(t *testing.T, reader *fsm.Reader) (lines []string) {
 	entry, exists := getEntry(reader, scriptKey)
 	refs, blobs := listRowIDs(reader, refTable), scripttest.FormatLocations(entry.ListLocations())
 	require.Len(t, refs, int(entry.RefCount))
@@ -116,17 +116,17 @@ func describeRows(t *testing.T, reader *shard.Reader) (lines []string) {
 	if pending := listRowIDs(reader, pendingTable); len(pending) > 0 {
 		lines = append(lines, fmt.Sprint("pending refs: ", pending))
 	}
-	if deletions := listRowIDs(reader, shard.OutboxTable); len(deletions) > 0 {
+	if deletions := listRowIDs(reader, fsm.OutboxTable); len(deletions) > 0 {
 		lines = append(lines, fmt.Sprint("queued deletions: ", deletions))
 	}
-	if reader.Has(shard.Row{Table: repairTable, Key: scriptKey}) {
+	if reader.Has(fsm.Row{Table: repairTable, Key: scriptKey}) {
 		lines = append(lines, "repair requested")
 	}
 	return lines
 }
 
-func listRowIDs(reader *shard.Reader, table shard.Table) (names []string) {
-	for row := range reader.Scan(shard.Row{Table: table}) {
+func listRowIDs(reader *fsm.Reader, table fsm.Table) (names []string) {
+	for row := range reader.Scan(fsm.Row{Table: table}) {
 		names = append(names, scripttest.FormatName(row.ID[:]))
 	}
 	return names

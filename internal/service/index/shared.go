@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -29,22 +30,22 @@ func getShareClass(refCount int64) uint64 {
 }
 
 // updateShareClass writes only when the refcount crosses a power of two.
-func updateShareClass(tx *shard.Transaction, key shard.Key, oldRefCount, newRefCount int64) {
+func updateShareClass(tx *fsm.Transaction, key shard.Key, oldRefCount, newRefCount int64) {
 	oldClass, newClass := getShareClass(oldRefCount), getShareClass(newRefCount)
 	if oldClass == newClass {
 		return
 	}
 	if oldClass != 0 {
-		tx.Delete(shard.Row{Table: sharedTable, Partition: oldClass, Key: key})
+		tx.Delete(fsm.Row{Table: sharedTable, Partition: oldClass, Key: key})
 	}
 	if newClass != 0 {
-		tx.Insert(shard.Row{Table: sharedTable, Partition: newClass, Key: key}, &codec.Empty{})
+		tx.Insert(fsm.Row{Table: sharedTable, Partition: newClass, Key: key}, &codec.Empty{})
 	}
 }
 
-func serveRanking(_ context.Context, reader *shard.Reader, _ shard.Key, _ *codec.Empty) (ranking, error) {
+func serveRanking(_ context.Context, reader *fsm.Reader, _ shard.Key, _ *codec.Empty) (ranking, error) {
 	var contents []SharedContent
-	for row := range reader.Scan(shard.Row{Table: sharedTable}) {
+	for row := range reader.Scan(fsm.Row{Table: sharedTable}) {
 		entry, _ := getEntry(reader, row.Key)
 		contents = append(contents, SharedContent{
 			Fingerprint: DecodeKey(row.Key), Size: entry.Size, RefCount: entry.RefCount,
@@ -56,7 +57,7 @@ func serveRanking(_ context.Context, reader *shard.Reader, _ shard.Key, _ *codec
 	contents = selectMostShared(contents)
 	for position := range contents {
 		key := EncodeKey(contents[position].Fingerprint)
-		first, end := shard.Row{Table: refTable, Key: key}, shard.Row{Table: refTable, Key: key + "\x01"}
+		first, end := fsm.Row{Table: refTable, Key: key}, fsm.Row{Table: refTable, Key: key + "\x01"}
 		for row, value := range reader.ScanUntil(first, end) {
 			contents[position].ExamplePath = decodeRef(reader, row, value).Path
 			break

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -15,7 +16,7 @@ import (
 // maxAgedPageRows bounds the links that one query reads.
 const maxAgedPageRows = 32 << 10
 
-var agedQuery = shard.NewQuery[agedRequest, AgedPage](shard.Namespace, 71)
+var agedQuery = fsm.NewQuery[agedRequest, AgedPage](shard.Namespace, 71)
 
 type agedRequest struct {
 	Rule core.Policy
@@ -45,7 +46,7 @@ func (c Client) ListAged(
 		return AgedPage{NextExpiry: math.MaxInt64}, nil
 	}
 	request := &agedRequest{Rule: rule, Now: now, End: keys.end}
-	return agedQuery.Call(ctx, c.router, shard.Header{Key: keys.start}, request)
+	return agedQuery.Call(ctx, c.router, fsm.Header{Key: keys.start}, request)
 }
 
 // ReadTime returns the time by the clocks of the voters of the shard that covers path.
@@ -58,7 +59,7 @@ func (c Client) ReadTime(ctx context.Context, path core.Path) (core.Timestamp, e
 }
 
 func (u *usageIndexes) serveAged(
-	_ context.Context, reader *shard.Reader, start shard.Key, request *agedRequest,
+	_ context.Context, reader *fsm.Reader, start shard.Key, request *agedRequest,
 ) (AgedPage, error) {
 	page := AgedPage{NextExpiry: math.MaxInt64}
 	checkExpiry := func(file *core.File) bool {

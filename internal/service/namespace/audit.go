@@ -9,6 +9,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/refsum"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -19,17 +20,17 @@ import (
 var RefScanner = refsum.NewScanner(shard.Namespace, 70)
 
 // ScanLinks yields all links, hidden and trashed ones too. A record's Key is the path.
-func (c Client) ScanLinks(ctx context.Context) iter.Seq2[[]shard.Record[core.File], error] {
-	return func(yield func([]shard.Record[core.File], error) bool) {
-		for links, err := range shard.ScanTable[core.File](ctx, c.router, shard.Namespace, linkTable) {
+func (c Client) ScanLinks(ctx context.Context) iter.Seq2[[]fsm.Record[core.File], error] {
+	return func(yield func([]fsm.Record[core.File], error) bool) {
+		for links, err := range fsm.ScanTable[core.File](ctx, c.router, shard.Namespace, linkTable) {
 			if !yield(links, err) || err != nil {
 				return
 			}
 		}
-		for page, err := range shard.ScanTable[TrashedFile](ctx, c.router, shard.Namespace, trashTable) {
-			links := make([]shard.Record[core.File], len(page))
+		for page, err := range fsm.ScanTable[TrashedFile](ctx, c.router, shard.Namespace, trashTable) {
+			links := make([]fsm.Record[core.File], len(page))
 			for index, trashed := range page {
-				links[index] = shard.Record[core.File]{Row: trashed.Row, Value: trashed.Value.File}
+				links[index] = fsm.Record[core.File]{Row: trashed.Row, Value: trashed.Value.File}
 			}
 			if !yield(links, err) {
 				return
@@ -39,40 +40,40 @@ func (c Client) ScanLinks(ctx context.Context) iter.Seq2[[]shard.Record[core.Fil
 }
 
 // IsTrashed reports whether row, which ScanLinks has yielded, is in the trash.
-func IsTrashed(row shard.Row) bool { return row.Table == trashTable }
+func IsTrashed(row fsm.Row) bool { return row.Table == trashTable }
 
 // ReadLinks returns the links of about limit paths of one shard, in order from the path first onward, and
 // the key at which to continue, or "" at the shard's end.
-func ReadLinks(reader *shard.Reader, first shard.Key, limit int) (links []shard.Record[core.File], next shard.Key) {
-	links = make([]shard.Record[core.File], 0, limit)
-	for row, value := range reader.Scan(shard.Row{Table: linkTable, Key: first}) {
+func ReadLinks(reader *fsm.Reader, first shard.Key, limit int) (links []fsm.Record[core.File], next shard.Key) {
+	links = make([]fsm.Record[core.File], 0, limit)
+	for row, value := range reader.Scan(fsm.Row{Table: linkTable, Key: first}) {
 		if len(links) == limit {
 			next = row.Key
 			break
 		}
-		links = append(links, shard.Record[core.File]{Row: row, Value: decodeLink(reader, row.Key, value)})
+		links = append(links, fsm.Record[core.File]{Row: row, Value: decodeLink(reader, row.Key, value)})
 	}
 	end := makeTrashRow(cmp.Or(next, maxKey), core.RefID{})
 	for row, value := range reader.ScanUntil(makeTrashRow(first, core.RefID{}), end) {
 		if len(links) >= 2*limit && row.Key != links[len(links)-1].Key {
 			next = row.Key
-			links = slices.DeleteFunc(links, func(link shard.Record[core.File]) bool { return link.Key >= next })
+			links = slices.DeleteFunc(links, func(link fsm.Record[core.File]) bool { return link.Key >= next })
 			break
 		}
 		var trashed TrashedFile
 		reader.Decode(value, &trashed)
-		links = append(links, shard.Record[core.File]{Row: row, Value: trashed.File})
+		links = append(links, fsm.Record[core.File]{Row: row, Value: trashed.File})
 	}
-	slices.SortFunc(links, func(a, b shard.Record[core.File]) int { return cmp.Compare(a.Key, b.Key) })
+	slices.SortFunc(links, func(a, b fsm.Record[core.File]) int { return cmp.Compare(a.Key, b.Key) })
 	return links, next
 }
 
 // scanRefs is the refsum.Source of RefScanner. The versions of a path share a position.
-func scanRefs(reader *shard.Reader, first refsum.Position) iter.Seq2[refsum.Position, refsum.Ref] {
+func scanRefs(reader *fsm.Reader, first refsum.Position) iter.Seq2[refsum.Position, refsum.Ref] {
 	const pageSize = 256
 	return func(yield func(refsum.Position, refsum.Ref) bool) {
 		for key, hasNext := first.Key, true; hasNext; hasNext = key != "" {
-			var links []shard.Record[core.File]
+			var links []fsm.Record[core.File]
 			links, key = ReadLinks(reader, key, pageSize)
 			for index := range links {
 				path, file := links[index].Key, &links[index].Value
@@ -86,7 +87,7 @@ func scanRefs(reader *shard.Reader, first refsum.Position) iter.Seq2[refsum.Posi
 
 // ResolveRefs returns the link that has each of refs at the corresponding path, or the zero value.
 func (c Client) ResolveRefs(ctx context.Context, paths []core.Path, refs []core.RefID) ([]Resolution, error) {
-	calls := make([]shard.Call[core.RefID, Resolution], len(paths))
+	calls := make([]fsm.Call[core.RefID, Resolution], len(paths))
 	for index, path := range paths {
 		calls[index].Key, calls[index].Request = shard.Key(path), refs[index]
 	}
@@ -94,7 +95,7 @@ func (c Client) ResolveRefs(ctx context.Context, paths []core.Path, refs []core.
 	return collectResolutions(calls)
 }
 
-func collectResolutions[Request any](calls []shard.Call[Request, Resolution]) ([]Resolution, error) {
+func collectResolutions[Request any](calls []fsm.Call[Request, Resolution]) ([]Resolution, error) {
 	resolutions := make([]Resolution, len(calls))
 	for index, call := range calls {
 		if call.Err != nil && !errors.Is(call.Err, core.ErrNotFound) {
@@ -105,7 +106,7 @@ func collectResolutions[Request any](calls []shard.Call[Request, Resolution]) ([
 	return resolutions, nil
 }
 
-func serveResolveRef(ctx context.Context, reader *shard.Reader, key shard.Key, ref *core.RefID) (Resolution, error) {
+func serveResolveRef(ctx context.Context, reader *fsm.Reader, key shard.Key, ref *core.RefID) (Resolution, error) {
 	if live, err := serveStat(ctx, reader, key, nil); err == nil && live.File.Ref == *ref {
 		return live, nil
 	}
@@ -113,7 +114,7 @@ func serveResolveRef(ctx context.Context, reader *shard.Reader, key shard.Key, r
 }
 
 // hasRef reports whether a link of key names ref.
-func hasRef(reader *shard.Reader, key shard.Key, ref [16]byte) bool {
+func hasRef(reader *fsm.Reader, key shard.Key, ref [16]byte) bool {
 	current := getLink(reader, key)
 	return current != nil && current.Ref == ref || reader.Has(makeTrashRow(key, ref))
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/scripttest"
 )
@@ -26,26 +27,26 @@ func generateArtifact(number int) core.File {
 // BenchmarkApply saves b.N files with idempotency keys, and deletes them. Use -benchtime 200000x.
 func BenchmarkApply(b *testing.B) {
 	const buildLength = 256
-	follower := scripttest.NewFollower(b, NewMachine(MachineConfig{}))
+	follower := scripttest.NewFollower(b, NewMachine(MachineConfig{}).Machine)
 	var saveEntries, deleteEntries [][]byte
 	for first := 0; first < b.N; first += buildLength {
-		var links []shard.Call[linkRequest, linkResult]
+		var links []fsm.Call[linkRequest, linkResult]
 		var unlinks []UnlinkCall
-		var acquisitions []shard.Record[Acquisition]
-		var releases []shard.Record[Release]
+		var acquisitions []fsm.Record[Acquisition]
+		var releases []fsm.Record[Release]
 		for number := first; number < min(first+buildLength, b.N); number++ {
 			file := generateArtifact(number)
-			header := shard.Header{Key: shard.Key(file.Path), ID: core.NewID[core.CommandID](), Epoch: 1, Expires: 1}
+			header := fsm.Header{Key: shard.Key(file.Path), ID: core.NewID[core.CommandID](), Epoch: 1, Expires: 1}
 			request := linkRequest{
 				File:       core.File{Ref: file.Ref, Size: 16 << 10, Fingerprint: sha256.Sum256(file.Ref[:])},
 				Confirmers: []core.NodeID{1, 2},
 			}
-			links = append(links, shard.Call[linkRequest, linkResult]{Header: header, Request: request})
+			links = append(links, fsm.Call[linkRequest, linkResult]{Header: header, Request: request})
 			header.ID = core.NewID[core.CommandID]()
 			unlinks = append(unlinks, UnlinkCall{Header: header})
-			row := shard.Row{Key: header.Key, ID: file.Ref}
-			acquisitions = append(acquisitions, shard.Record[Acquisition]{Row: row})
-			releases = append(releases, shard.Record[Release]{Row: row})
+			row := fsm.Row{Key: header.Key, ID: file.Ref}
+			acquisitions = append(acquisitions, fsm.Record[Acquisition]{Row: row})
+			releases = append(releases, fsm.Record[Release]{Row: row})
 		}
 		saveEntries = append(saveEntries, linkCommand.EncodeEntry(follower.Standalone, links),
 			Acquisitions.EncodeAcknowledgements(follower.Standalone, acquisitions))
@@ -64,10 +65,10 @@ func BenchmarkUsage(b *testing.B) {
 	})
 	require.NoError(b, err)
 	defer db.Close()
-	full := shard.NewStandalone(db, NewMachine(MachineConfig{}))
+	full := fsm.NewStandalone(db, NewMachine(MachineConfig{}).Machine)
 	for number := range linkCount {
 		file := generateArtifact(number)
-		_, err := linkCommand.CallStandalone(full, shard.Header{Key: shard.Key(file.Path)},
+		_, err := linkCommand.CallStandalone(full, fsm.Header{Key: shard.Key(file.Path)},
 			&linkRequest{File: core.File{Ref: file.Ref}})
 		require.NoError(b, err)
 	}
@@ -92,22 +93,22 @@ func BenchmarkUsage(b *testing.B) {
 			require.Len(b, response.Children, 100)
 		}
 	})
-	benchmarkUpdate := func(b *testing.B, update func(*shard.Transaction, *core.File)) {
-		machine := &shard.Machine{Kind: shard.Namespace}
+	benchmarkUpdate := func(b *testing.B, update func(*fsm.Transaction, *core.File)) {
+		machine := &fsm.Machine{Kind: shard.Namespace}
 		linkCommand.Handle(machine,
-			func(tx *shard.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
+			func(tx *fsm.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
 				defer update(tx, &request.File)
 				return linkWriter{&usageIndexes{}}.applyLink(tx, key, request)
 			})
-		for updated := shard.NewStandalone(db, machine); b.Loop(); {
+		for updated := fsm.NewStandalone(db, machine); b.Loop(); {
 			file := generateArtifact(rand.IntN(linkCount))
-			_, err := linkCommand.CallStandalone(updated, shard.Header{Key: shard.Key(file.Path)},
+			_, err := linkCommand.CallStandalone(updated, fsm.Header{Key: shard.Key(file.Path)},
 				&linkRequest{File: file})
 			require.NoError(b, err)
 		}
 	}
-	b.Run("link", func(b *testing.B) { benchmarkUpdate(b, func(*shard.Transaction, *core.File) {}) })
+	b.Run("link", func(b *testing.B) { benchmarkUpdate(b, func(*fsm.Transaction, *core.File) {}) })
 	b.Run("link and block", func(b *testing.B) {
-		benchmarkUpdate(b, func(tx *shard.Transaction, file *core.File) { usage.recordChange(tx, file, summarizeLink) })
+		benchmarkUpdate(b, func(tx *fsm.Transaction, file *core.File) { usage.recordChange(tx, file, summarizeLink) })
 	})
 }

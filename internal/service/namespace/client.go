@@ -7,19 +7,21 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // Client calls the namespace shards.
-type Client struct{ router *shard.Router }
+type Client struct{ router *routing.Router }
 
 // NewClient returns a client that calls through router.
-func NewClient(router *shard.Router) Client { return Client{router: router} }
+func NewClient(router *routing.Router) Client { return Client{router: router} }
 
 // LinkCall points the path Key at File. Epoch is the lowest epoch of the blobs that the save has sealed, or
 // without any the LinkEpoch of the content's index entry.
 type LinkCall struct {
-	shard.Header
+	fsm.Header
 	File         core.File
 	Evidence     Evidence
 	Precondition core.Precondition
@@ -47,7 +49,7 @@ type Linked struct {
 
 // Link is LinkAll for one call.
 func (c Client) Link(
-	ctx context.Context, header shard.Header, file core.File, evidence Evidence, precondition core.Precondition,
+	ctx context.Context, header fsm.Header, file core.File, evidence Evidence, precondition core.Precondition,
 ) (Linked, error) {
 	call := &LinkCall{Header: header, File: file, Evidence: evidence, Precondition: precondition}
 	linked := c.LinkAll(ctx, []*LinkCall{call})[0]
@@ -56,7 +58,7 @@ func (c Client) Link(
 
 // LinkAll performs links, which it does not change, with one command for each shard.
 func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
-	calls := make([]shard.Call[linkRequest, linkResult], len(links))
+	calls := make([]fsm.Call[linkRequest, linkResult], len(links))
 	for index, link := range links {
 		request := &calls[index].Request
 		calls[index].Header, request.File, request.Precondition = link.Header, link.File, link.Precondition
@@ -97,9 +99,9 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 // FenceAbandoned orders a command without an effect at each of paths. Where isFenced is true, no request for that
 // path that was sent earlier with a shard.Header.Caller applies afterwards (shard/abandoned.go).
 func (c Client) FenceAbandoned(ctx context.Context, paths []core.Path) (isFenced []bool) {
-	calls := make([]shard.Call[linkRequest, linkResult], len(paths))
+	calls := make([]fsm.Call[linkRequest, linkResult], len(paths))
 	for index, path := range paths {
-		calls[index].Header = shard.Header{Key: shard.Key(path), Caller: ctx}
+		calls[index].Header = fsm.Header{Key: shard.Key(path), Caller: ctx}
 		calls[index].Request.Refusal = core.NewFailure(core.ErrFenced) // Without an ID, it is not recorded.
 	}
 	linkCommand.CallBatch(ctx, c.router, calls)
@@ -110,27 +112,27 @@ func (c Client) FenceAbandoned(ctx context.Context, paths []core.Path) (isFenced
 }
 
 // UnlinkCall removes the path Key if the precondition Request holds.
-type UnlinkCall = shard.Call[core.Precondition, codec.Empty]
+type UnlinkCall = fsm.Call[core.Precondition, codec.Empty]
 
 // UnlinkAll performs calls with one command for each shard. An absent path gets core.ErrNotFound.
 func (c Client) UnlinkAll(ctx context.Context, calls []UnlinkCall) []error {
 	unlinkCommand.CallBatch(ctx, c.router, calls)
-	return shard.ListErrors(calls)
+	return fsm.ListErrors(calls)
 }
 
 // CheckUnlinks returns the errors that UnlinkAll would, and writes nothing.
 func (c Client) CheckUnlinks(ctx context.Context, calls []UnlinkCall) []error {
 	checkUnlinkQuery.CallBatch(ctx, c.router, calls)
-	return shard.ListErrors(calls)
+	return fsm.ListErrors(calls)
 }
 
 // Resolve returns the link at path, or core.ErrNotFound.
 func (c Client) Resolve(ctx context.Context, path core.Path) (Resolution, error) {
-	return statQuery.Call(ctx, c.router, shard.Header{Key: shard.Key(path)}, &codec.Empty{})
+	return statQuery.Call(ctx, c.router, fsm.Header{Key: shard.Key(path)}, &codec.Empty{})
 }
 
 // ResolveCall reads the link at the path Key.
-type ResolveCall = shard.Call[statRequest, Resolution]
+type ResolveCall = fsm.Call[statRequest, Resolution]
 
 // ResolveEach performs calls with one request for each shard.
 func (c Client) ResolveEach(ctx context.Context, calls []ResolveCall) {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // Evidence is what a save knows of the durability of its content.
@@ -32,7 +32,7 @@ func (r *linkRequest) setEvidence(evidence Evidence) {
 // replacement may lack the entry, and no epoch shows that.
 func (c MachineConfig) hasReplacedEvidence(request *linkRequest) bool {
 	return request.IndexGeneration != 0 &&
-		shard.IsReplacement(c.GetIndexGeneration(request.File.Fingerprint), request.IndexGeneration)
+		multiraft.IsReplacement(c.GetIndexGeneration(request.File.Fingerprint), request.IndexGeneration)
 }
 
 // checkConfirmers withholds the acknowledgement of a link that counts on a removed node. Such a node runs

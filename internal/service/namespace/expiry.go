@@ -4,23 +4,25 @@ import (
 	"context"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-func makeExpiryRow(file *core.File) shard.Row {
-	return shard.Row{
+func makeExpiryRow(file *core.File) fsm.Row {
+	return fsm.Row{
 		Table: expiryTable, Partition: uint64(max(file.Attributes.Expires, 0) / expiryPeriod),
 		Key: shard.Key(file.Path),
 	}
 }
 
 // expireLinks is the task that deletes links after Attributes.Expires, unless they were overwritten.
-func expireLinks(ctx context.Context, leader *shard.Leader) {
-	shard.Queue[UnlinkCall]{
+func expireLinks(ctx context.Context, leader *multiraft.Leader) {
+	multiraft.Queue[UnlinkCall]{
 		Table:       expiryTable,
 		GetDueBound: func(ctx context.Context) uint64 { return getCurrentPeriod(ctx, leader) },
-		Decode: func(reader *shard.Reader, row shard.Row, value []byte) UnlinkCall {
-			call := UnlinkCall{Header: shard.Header{Key: row.Key}}
+		Decode: func(reader *fsm.Reader, row fsm.Row, value []byte) UnlinkCall {
+			call := UnlinkCall{Header: fsm.Header{Key: row.Key}}
 			reader.Decode(value, &call.Request.Ref)
 			return call
 		},
@@ -29,7 +31,7 @@ func expireLinks(ctx context.Context, leader *shard.Leader) {
 }
 
 // getCurrentPeriod returns zero after an error, so that nothing is due.
-func getCurrentPeriod(ctx context.Context, leader *shard.Leader) uint64 {
+func getCurrentPeriod(ctx context.Context, leader *multiraft.Leader) uint64 {
 	now, _ := leader.ReadQuorumTime(ctx)
 	return uint64(now / expiryPeriod)
 }

@@ -7,20 +7,21 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // LinkAsFormat1 sends the link command of disk format 1, which never has core.File.IsTemporary.
 func (c Client) LinkAsFormat1(ctx context.Context, path core.Path, file core.File) error {
-	_, err := linkCommand.Call(ctx, c.router, shard.Header{Key: shard.Key(path)}, &linkRequest{File: file})
+	_, err := linkCommand.Call(ctx, c.router, fsm.Header{Key: shard.Key(path)}, &linkRequest{File: file})
 	return err
 }
 
 // LinkFiles links files, whose content need not exist, in one batch.
 func (c Client) LinkFiles(ctx context.Context, files []core.File) (err error) {
-	calls := make([]shard.Call[linkRequest, linkResult], len(files))
+	calls := make([]fsm.Call[linkRequest, linkResult], len(files))
 	for index, file := range files {
-		calls[index].Header = shard.Header{Key: shard.Key(file.Path), Epoch: c.router.Endpoint().Epochs().Now()}
+		calls[index].Header = fsm.Header{Key: shard.Key(file.Path), Epoch: c.router.Endpoint().Epochs().Now()}
 		file.Path, file.Ref = "", core.NewID[core.RefID]()
 		calls[index].Request.File = file
 	}
@@ -33,7 +34,7 @@ func (c Client) LinkFiles(ctx context.Context, files []core.File) (err error) {
 
 // UnlinkPaths unlinks paths in one batch. It accepts an absent one, because its commands may be repeated.
 func (c Client) UnlinkPaths(ctx context.Context, paths []core.Path) error {
-	calls := make([]shard.Call[core.Precondition, codec.Empty], len(paths))
+	calls := make([]fsm.Call[core.Precondition, codec.Empty], len(paths))
 	for index, path := range paths {
 		calls[index].Key = shard.Key(path)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -23,36 +24,36 @@ import (
 
 const (
 	// linkTable maps a path to a core.File without its Path.
-	linkTable shard.Table = 1
+	linkTable fsm.Table = 1
 	// expiryTable maps the expiry period and path of each expiring link to its core.RefID.
-	expiryTable = 2 | shard.Partitioned
+	expiryTable = 2 | fsm.Partitioned
 	// acquisitionTable holds the rows of Acquisitions.
-	acquisitionTable = 3 | shard.WithID
+	acquisitionTable = 3 | fsm.WithID
 	// expiryPeriod is the width of a partition of expiryTable, in milliseconds.
 	expiryPeriod = 1000
 )
 
 var (
-	linkCommand   = shard.NewCommand[linkRequest, linkResult](shard.Namespace, 1)
-	unlinkCommand = shard.NewCommand[core.Precondition, codec.Empty](shard.Namespace, 2)
-	statQuery     = shard.NewQuery[codec.Empty, Resolution](shard.Namespace, 3)
-	listQuery     = shard.NewQuery[listRequest, listResponse](shard.Namespace, 4)
+	linkCommand   = fsm.NewCommand[linkRequest, linkResult](shard.Namespace, 1)
+	unlinkCommand = fsm.NewCommand[core.Precondition, codec.Empty](shard.Namespace, 2)
+	statQuery     = fsm.NewQuery[codec.Empty, Resolution](shard.Namespace, 3)
+	listQuery     = fsm.NewQuery[listRequest, listResponse](shard.Namespace, 4)
 
-	raiseFloorCommand = shard.NewCommand[core.Epoch, codec.Empty](shard.Namespace, 7)
-	reportQuery       = shard.NewQuery[codec.Empty, watermarkReport](shard.Namespace, 8).AllowStale()
-	watermarkQuery    = shard.NewQuery[core.Epoch, core.Epoch](shard.Namespace, 9).AllowStale()
+	raiseFloorCommand = fsm.NewCommand[core.Epoch, codec.Empty](shard.Namespace, 7)
+	reportQuery       = fsm.NewQuery[codec.Empty, watermarkReport](shard.Namespace, 8).AllowStale()
+	watermarkQuery    = fsm.NewQuery[core.Epoch, core.Epoch](shard.Namespace, 9).AllowStale()
 
 	// boundedStatQuery is statQuery with a limit on the attributes.
-	boundedStatQuery = shard.NewQuery[statRequest, Resolution](shard.Namespace, 10)
+	boundedStatQuery = fsm.NewQuery[statRequest, Resolution](shard.Namespace, 10)
 	// checkUnlinkQuery returns the error that unlinkCommand would.
-	checkUnlinkQuery = shard.NewQuery[core.Precondition, codec.Empty](shard.Namespace, 11)
+	checkUnlinkQuery = fsm.NewQuery[core.Precondition, codec.Empty](shard.Namespace, 11)
 
-	markTemporaryCommand = shard.NewCommand[codec.Empty, codec.Empty](shard.Namespace, 30)
+	markTemporaryCommand = fsm.NewCommand[codec.Empty, codec.Empty](shard.Namespace, 30)
 
 	// Acquisitions holds the refs of new links, by path and ref ID, until the index has them.
-	Acquisitions = shard.NewOutbox[Acquisition](shard.Namespace, acquisitionTable)
+	Acquisitions = fsm.NewOutbox[Acquisition](shard.Namespace, acquisitionTable)
 	// Releases holds the refs of removed links, by path and ref ID, until the index has released them.
-	Releases = shard.NewOutbox[Release](shard.Namespace, shard.OutboxTable)
+	Releases = fsm.NewOutbox[Release](shard.Namespace, fsm.OutboxTable)
 
 	// RefResolver decides whether the link at a path names a ref.
 	RefResolver = fence.NewResolver(shard.Namespace, 5, 6)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -20,12 +21,12 @@ type replayEffects struct {
 	ReleaseEpoch                                                 core.Epoch
 }
 
-func replayLinks(t *testing.T, applyEntry func(*shard.Standalone, []byte) error) (effects replayEffects) {
+func replayLinks(t *testing.T, applyEntry func(*fsm.Standalone, []byte) error) (effects replayEffects) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	defer db.Close()
-	s := shard.NewStandalone(db, NewMachine(MachineConfig{}))
-	_, err = protectCommand.CallStandalone(s, shard.Header{}, &protectionSet{
+	s := fsm.NewStandalone(db, NewMachine(MachineConfig{}).Machine)
+	_, err = protectCommand.CallStandalone(s, fsm.Header{}, &protectionSet{
 		Version:  core.PolicyVersion{Sequence: 1},
 		Policies: core.Policies{{Prefix: "immutable/", IsImmutable: true}, {Prefix: "trash/", TrashAge: time.Hour}},
 	})
@@ -36,9 +37,9 @@ func replayLinks(t *testing.T, applyEntry func(*shard.Standalone, []byte) error)
 			File:         core.File{Fingerprint: fingerprint, Size: 1, Ref: core.RefID{2}, Attributes: attributes},
 			Precondition: core.Precondition{Ref: original.Ref},
 		}
-		return applyEntry(s, linkCommand.EncodeEntry(s, []shard.Call[linkRequest, linkResult]{
-			{Header: shard.Header{Key: key}, Request: linkRequest{File: original}},
-			{Header: shard.Header{Key: key}, Request: replacement},
+		return applyEntry(s, linkCommand.EncodeEntry(s, []fsm.Call[linkRequest, linkResult]{
+			{Header: fsm.Header{Key: key}, Request: linkRequest{File: original}},
+			{Header: fsm.Header{Key: key}, Request: replacement},
 		}))
 	}
 
@@ -61,7 +62,7 @@ func replayLinks(t *testing.T, applyEntry func(*shard.Standalone, []byte) error)
 
 func TestLoggedLinksKeepTheEffectsOfTheirFormat(t *testing.T) {
 	require.Equal(t, replayEffects{IsOtherTimeTrashed: true, IsOtherTypeAccepted: true},
-		replayLinks(t, (*shard.Standalone).ApplyFormat2Entry))
+		replayLinks(t, (*fsm.Standalone).ApplyFormat2Entry))
 	require.Equal(t, replayEffects{IsSignatureTagMoved: true, TrashSequence: 1, ReleaseEpoch: 1},
-		replayLinks(t, (*shard.Standalone).ApplyEntry))
+		replayLinks(t, (*fsm.Standalone).ApplyEntry))
 }

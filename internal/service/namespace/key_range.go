@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -38,7 +40,7 @@ func mayCoverRepositories(prefix core.Path) bool {
 	return !prefix.IsHidden() && !strings.Contains(string(prefix), ":")
 }
 
-func getShardEnd(reader *shard.Reader) shard.Key { return cmp.Or(reader.Descriptor().End, maxKey) }
+func getShardEnd(reader *fsm.Reader) shard.Key { return cmp.Or(reader.Descriptor().End, maxKey) }
 
 // splitByShards divides r at the starts of shards, which are in order.
 func (r keyRange) splitByShards(shards []shard.Descriptor) (parts []keyRange) {
@@ -52,7 +54,7 @@ func (r keyRange) splitByShards(shards []shard.Descriptor) (parts []keyRange) {
 
 // rangeOperation is an operation that each shard applies to its part of a keyRange.
 type rangeOperation[Request, Response any] struct {
-	callBatch   func(context.Context, *shard.Router, []shard.Call[Request, Response])
+	callBatch   func(context.Context, *routing.Router, []fsm.Call[Request, Response])
 	newRequest  func(end shard.Key) Request
 	getShardEnd func(Response) shard.Key
 }
@@ -60,7 +62,7 @@ type rangeOperation[Request, Response any] struct {
 // callRanges returns, for each of ranges, an error or responses that cover every key exactly once, even if
 // the shard map is stale. It calls the shards in parallel.
 func (o rangeOperation[Request, Response]) callRanges(
-	ctx context.Context, router *shard.Router, ranges []keyRange,
+	ctx context.Context, router *routing.Router, ranges []keyRange,
 ) ([][]Response, []error) {
 	type part struct {
 		keyRange
@@ -75,7 +77,7 @@ func (o rangeOperation[Request, Response]) callRanges(
 	}
 	responses, errs := make([][]Response, len(ranges)), make([]error, len(ranges))
 	for len(parts) > 0 {
-		calls := make([]shard.Call[Request, Response], len(parts))
+		calls := make([]fsm.Call[Request, Response], len(parts))
 		for index, sent := range parts {
 			calls[index].Key, calls[index].Request = sent.start, o.newRequest(sent.end)
 		}

@@ -8,13 +8,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/service/refsum"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // linkWriter applies the commands that add and remove links.
 type linkWriter struct{ usage *usageIndexes }
 
-func (w linkWriter) applyLink(tx *shard.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
+func (w linkWriter) applyLink(tx *fsm.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
 	if err := request.Refusal.Err(); err != nil {
 		return linkResult{}, err
 	}
@@ -36,7 +37,7 @@ func (w linkWriter) applyLink(tx *shard.Transaction, key shard.Key, request *lin
 	return result, err
 }
 
-func (w linkWriter) replaceLink(tx *shard.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
+func (w linkWriter) replaceLink(tx *fsm.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
 	if err := checkNotRetired(&tx.Reader, request.Blobs); err != nil {
 		return linkResult{}, err
 	}
@@ -71,7 +72,7 @@ func (w linkWriter) replaceLink(tx *shard.Transaction, key shard.Key, request *l
 }
 
 // setTimes completes the times of r.File, whose Path is not set yet. current is the link that it replaces, or nil.
-func (r *linkRequest) setTimes(path core.Path, current *core.File, tx *shard.Transaction) {
+func (r *linkRequest) setTimes(path core.Path, current *core.File, tx *fsm.Transaction) {
 	file, now := &r.File, tx.Time()
 	switch {
 	case file.Modified == 0 || file.Modified > now:
@@ -96,7 +97,7 @@ func (r *linkRequest) setTimes(path core.Path, current *core.File, tx *shard.Tra
 }
 
 // setModified ranks file by the ordering time, but starts its age no earlier than the leader's clock says.
-func setModified(file *core.File, tx *shard.Transaction) {
+func setModified(file *core.File, tx *fsm.Transaction) {
 	if file.Modified = tx.Time(); file.Attributes.Expires == 0 && tx.OrderingTime() < tx.Time() {
 		file.Modified, file.Restored = tx.OrderingTime(), tx.Time()
 	}
@@ -110,11 +111,11 @@ func newLinkResult(file *core.File, isOverwrite bool) linkResult {
 }
 
 func (w linkWriter) applyUnlink(
-	tx *shard.Transaction, key shard.Key, precondition *core.Precondition,
+	tx *fsm.Transaction, key shard.Key, precondition *core.Precondition,
 ) (codec.Empty, error) {
 	current, trashAge, err := checkUnlink(&tx.Reader, key, precondition)
 	if err == nil {
-		tx.Delete(shard.Row{Table: linkTable, Key: key})
+		tx.Delete(fsm.Row{Table: linkTable, Key: key})
 		w.retireLink(tx, current, trashAge)
 	}
 	return codec.Empty{}, err
@@ -122,7 +123,7 @@ func (w linkWriter) applyUnlink(
 
 // checkUnlink returns the link that a delete would remove, and its trash age.
 func checkUnlink(
-	reader *shard.Reader, key shard.Key, precondition *core.Precondition,
+	reader *fsm.Reader, key shard.Key, precondition *core.Precondition,
 ) (*core.File, time.Duration, error) {
 	current := getLink(reader, key)
 	if err := precondition.Check(current); err != nil {
@@ -139,15 +140,15 @@ func checkUnlink(
 }
 
 func serveCheckUnlink(
-	_ context.Context, reader *shard.Reader, key shard.Key, precondition *core.Precondition,
+	_ context.Context, reader *fsm.Reader, key shard.Key, precondition *core.Precondition,
 ) (codec.Empty, error) {
 	_, _, err := checkUnlink(reader, key, precondition)
 	return codec.Empty{}, err
 }
 
-func (w linkWriter) insertLink(tx *shard.Transaction, key shard.Key, request *linkRequest) {
+func (w linkWriter) insertLink(tx *fsm.Transaction, key shard.Key, request *linkRequest) {
 	file := &request.File
-	tx.Set(shard.Row{Table: linkTable, Key: key}, file)
+	tx.Set(fsm.Row{Table: linkTable, Key: key}, file)
 	file.Path = core.Path(key)
 	if file.Attributes.Expires != 0 {
 		tx.Set(makeExpiryRow(file), &file.Ref)
@@ -162,7 +163,7 @@ func (w linkWriter) insertLink(tx *shard.Transaction, key shard.Key, request *li
 }
 
 // retireLink undoes insertLink, apart from the link's row. With a trashAge, the trash keeps the ref.
-func (w linkWriter) retireLink(tx *shard.Transaction, file *core.File, trashAge time.Duration) {
+func (w linkWriter) retireLink(tx *fsm.Transaction, file *core.File, trashAge time.Duration) {
 	if trashAge > 0 {
 		moveToTrash(tx, file, trashAge)
 		w.usage.recordChange(tx, file, summarizeTrashed)
@@ -176,7 +177,7 @@ func (w linkWriter) retireLink(tx *shard.Transaction, file *core.File, trashAge 
 	w.usage.recordChange(tx, file, summarizeRemoval)
 }
 
-func releaseRef(tx *shard.Transaction, file *core.File) {
+func releaseRef(tx *fsm.Transaction, file *core.File) {
 	if file.Size > 0 {
 		release := &Release{Fingerprint: file.Fingerprint}
 		if !tx.IsBeforeFormat3() {

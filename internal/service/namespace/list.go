@@ -7,6 +7,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -114,7 +115,7 @@ func (c Client) queryShards(
 		results[index] = make(chan error, 1)
 		callShard := func() {
 			var err error
-			responses[index], err = listQuery.Call(ctx, c.router, shard.Header{Key: start}, &query)
+			responses[index], err = listQuery.Call(ctx, c.router, fsm.Header{Key: start}, &query)
 			results[index] <- err
 		}
 		if index == 0 {
@@ -158,7 +159,7 @@ func findLastItem(listing *core.Listing) (last core.Path, isPrefix bool) {
 	return last, false
 }
 
-func serveList(_ context.Context, reader *shard.Reader, start shard.Key, request *listRequest) (listResponse, error) {
+func serveList(_ context.Context, reader *fsm.Reader, start shard.Key, request *listRequest) (listResponse, error) {
 	var page listResponse
 	responseSize := 0
 	next, end := core.Path(start), findPrefixEnd(request.Prefix)
@@ -166,8 +167,8 @@ func serveList(_ context.Context, reader *shard.Reader, start shard.Key, request
 	// Each grouped prefix ends a scan, and the next scan seeks past its paths.
 	for isSeeking := true; isSeeking && isBelowLimit(); {
 		isSeeking = false
-		first := shard.Row{Table: linkTable, Key: shard.Key(next)}
-		for row, value := range reader.ScanUntil(first, shard.Row{Table: linkTable, Key: shard.Key(end)}) {
+		first := fsm.Row{Table: linkTable, Key: shard.Key(next)}
+		for row, value := range reader.ScanUntil(first, fsm.Row{Table: linkTable, Key: shard.Key(end)}) {
 			if responseSize >= request.MaxSize {
 				page.Resume = core.Path(row.Key)
 				return page, nil

@@ -13,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
@@ -46,7 +47,7 @@ func TestListMatchesModelAcrossShards(t *testing.T) {
 		var paths []core.Path
 		for index := range 300 {
 			paths = append(paths, generatePath(1+random.IntN(4)))
-			_, err := client.Link(t.Context(), shard.Header{Key: shard.Key(paths[index])}, core.File{},
+			_, err := client.Link(t.Context(), fsm.Header{Key: shard.Key(paths[index])}, core.File{},
 				namespace.Evidence{}, core.Precondition{})
 			require.NoError(t, err)
 		}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -13,25 +15,25 @@ import (
 type MachineConfig struct {
 	Members             core.Membership
 	GetPolicies         PolicySource
-	DeliverAcquisitions shard.Delivery[Acquisition]
-	DeliverReleases     shard.Delivery[Release]
+	DeliverAcquisitions multiraft.Delivery[Acquisition]
+	DeliverReleases     multiraft.Delivery[Release]
 	// GetIndexGeneration returns the newest known generation of the index shard of a content.
 	GetIndexGeneration func(core.Fingerprint) uint64
 }
 
 // NewMachine returns the namespace state machine.
-func NewMachine(config MachineConfig) *shard.Machine {
+func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	collector, usage := newWatermarkCollector(), &usageIndexes{}
-	tasks := []shard.Task{
-		Acquisitions.NewTask(config.DeliverAcquisitions),
-		Releases.SelectRows(isAcquired).NewTask(config.DeliverReleases),
+	tasks := []multiraft.Task{
+		multiraft.NewOutboxTask(Acquisitions, config.DeliverAcquisitions),
+		multiraft.NewOutboxTask(Releases.SelectRows(isAcquired), config.DeliverReleases),
 		collector.runRounds, expireLinks, markTemporaryLinks,
 		config.GetPolicies.followProtections, purgeExpired, usage.maintainIndex,
 	}
-	machine := &shard.Machine{
-		Kind: shard.Namespace, PrimaryTable: linkTable, Tasks: tasks, MergeSetting: mergeProtections,
-		RetainedTables: []shard.Table{trashTable},
-		Measure: func(reader *shard.Reader, key shard.Key, value []byte) shard.Counters {
+	machine := &fsm.Machine{
+		Kind: shard.Namespace, PrimaryTable: linkTable, MergeSetting: mergeProtections,
+		RetainedTables: []fsm.Table{trashTable},
+		Measure: func(reader *fsm.Reader, key shard.Key, value []byte) shard.Counters {
 			return measureLink(new(decodeLink(reader, key, value)))
 		},
 	}
@@ -67,17 +69,17 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	newestQuery.Handle(machine, usage.serveNewest)
 	oldestQuery.Handle(machine, usage.serveOldest)
 	agedQuery.Handle(machine, usage.serveAged)
-	return machine
+	return multiraft.HostedMachine{Machine: machine, Tasks: tasks}
 }
 
 // isAcquired holds back a release whose acquisition is still queued. At the index it would find no
 // ref, and the ref that the acquisition then added would never be released.
-func isAcquired(reader *shard.Reader, row shard.Row) bool {
+func isAcquired(reader *fsm.Reader, row fsm.Row) bool {
 	return Acquisitions.Get(reader, row.Key, row.ID) == nil
 }
 
 // serveStat reads the link first, so a missing acquisition was delivered and is not still to come.
-func serveStat(_ context.Context, reader *shard.Reader, key shard.Key, _ *codec.Empty) (Resolution, error) {
+func serveStat(_ context.Context, reader *fsm.Reader, key shard.Key, _ *codec.Empty) (Resolution, error) {
 	current := getLink(reader, key)
 	if current == nil {
 		return Resolution{}, newNotFoundError(key)
@@ -86,7 +88,7 @@ func serveStat(_ context.Context, reader *shard.Reader, key shard.Key, _ *codec.
 }
 
 func serveBoundedStat(
-	ctx context.Context, reader *shard.Reader, key shard.Key, request *statRequest,
+	ctx context.Context, reader *fsm.Reader, key shard.Key, request *statRequest,
 ) (Resolution, error) {
 	resolution, err := serveStat(ctx, reader, key, nil)
 	if request.MaxMemory != 0 && resolution.File.Attributes.EstimateMemory() > request.MaxMemory {
@@ -96,16 +98,16 @@ func serveBoundedStat(
 }
 
 // getLink returns nil for an absent path.
-func getLink(reader *shard.Reader, key shard.Key) *core.File {
+func getLink(reader *fsm.Reader, key shard.Key) *core.File {
 	file := &core.File{}
-	if !reader.Get(shard.Row{Table: linkTable, Key: key}, file) {
+	if !reader.Get(fsm.Row{Table: linkTable, Key: key}, file) {
 		return nil
 	}
 	file.Path = core.Path(key)
 	return file
 }
 
-func decodeLink(reader *shard.Reader, key shard.Key, value []byte) (file core.File) {
+func decodeLink(reader *fsm.Reader, key shard.Key, value []byte) (file core.File) {
 	reader.Decode(value, &file)
 	file.Path = core.Path(key)
 	return file

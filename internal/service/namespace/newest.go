@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -219,7 +220,7 @@ func compareNewestFirst(a, b Child) int {
 
 // serveOldest returns the oldest file of the range as its only child, if there is one.
 func (u *usageIndexes) serveOldest(
-	_ context.Context, reader *shard.Reader, start shard.Key, request *usageRequest,
+	_ context.Context, reader *fsm.Reader, start shard.Key, request *usageRequest,
 ) (usageResponse, error) {
 	blocks := u.getBlocks(reader, keyRange{start, request.End})
 	slices.SortFunc(blocks, func(a, b block) int { return cmp.Compare(a.minFirstWrite, b.minFirstWrite) })
@@ -242,7 +243,7 @@ func (u *usageIndexes) serveOldest(
 }
 
 func (u *usageIndexes) serveNewest(
-	_ context.Context, reader *shard.Reader, start shard.Key, request *usageRequest,
+	_ context.Context, reader *fsm.Reader, start shard.Key, request *usageRequest,
 ) (usageResponse, error) {
 	blocks := u.getBlocks(reader, keyRange{start, request.End})
 	slices.SortFunc(blocks, func(a, b block) int { return cmp.Compare(b.maxModified, a.maxModified) })
@@ -252,7 +253,7 @@ func (u *usageIndexes) serveNewest(
 
 // selectNewest returns the newest directories, or else files. It scans blocks, which are sorted newest first,
 // until none can change the result.
-func selectNewest(reader *shard.Reader, blocks []block, request *usageRequest, selectsDirectories bool) []Child {
+func selectNewest(reader *fsm.Reader, blocks []block, request *usageRequest, selectsDirectories bool) []Child {
 	prefix, mayHaveChildren := request.Prefix, (*summary).mayHaveFiles
 	if selectsDirectories {
 		mayHaveChildren = (*summary).mayHaveDirectories

@@ -3,6 +3,7 @@ package namespace
 import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -14,29 +15,29 @@ import (
 
 const (
 	// trashTable maps the path and ref ID of each trashed link to a TrashedFile.
-	trashTable = 10 | shard.WithID
+	trashTable = 10 | fsm.WithID
 	// trashExpiryTable has an empty row for each of trashTable, partitioned as expiryTable is.
-	trashExpiryTable = 11 | shard.Partitioned | shard.WithID
+	trashExpiryTable = 11 | fsm.Partitioned | fsm.WithID
 	// trashCounterTable maps a path that has rows in trashTable to a trashCounter.
-	trashCounterTable shard.Table = 12
+	trashCounterTable fsm.Table = 12
 )
 
 var (
 	// protectCommand returns the end of the shard.
-	protectCommand    = shard.NewCommand[protectionSet, shard.Key](shard.Namespace, 40)
-	recordReadCommand = shard.NewCommand[codec.Empty, codec.Empty](shard.Namespace, 41)
-	retireCommand     = shard.NewCommand[retireRequest, shard.Key](shard.Namespace, 39)
+	protectCommand    = fsm.NewCommand[protectionSet, shard.Key](shard.Namespace, 40)
+	recordReadCommand = fsm.NewCommand[codec.Empty, codec.Empty](shard.Namespace, 41)
+	retireCommand     = fsm.NewCommand[retireRequest, shard.Key](shard.Namespace, 39)
 
-	purgeCommand     = shard.NewCommand[core.RefID, codec.Empty](shard.Namespace, 42)
-	findTrashedQuery = shard.NewQuery[core.RefID, Resolution](shard.Namespace, 43)
-	listTrashQuery   = shard.NewQuery[trashRequest, trashResponse](shard.Namespace, 44)
-	resolveRefQuery  = shard.NewQuery[core.RefID, Resolution](shard.Namespace, 45)
+	purgeCommand     = fsm.NewCommand[core.RefID, codec.Empty](shard.Namespace, 42)
+	findTrashedQuery = fsm.NewQuery[core.RefID, Resolution](shard.Namespace, 43)
+	listTrashQuery   = fsm.NewQuery[trashRequest, trashResponse](shard.Namespace, 44)
+	resolveRefQuery  = fsm.NewQuery[core.RefID, Resolution](shard.Namespace, 45)
 
-	totalQuery      = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 46)
-	staleTotalQuery = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 47).AllowStale()
-	childrenQuery   = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 48)
-	newestQuery     = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 49)
-	oldestQuery     = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 55)
+	totalQuery      = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 46)
+	staleTotalQuery = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 47).AllowStale()
+	childrenQuery   = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 48)
+	newestQuery     = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 49)
+	oldestQuery     = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 55)
 )
 
 // shardSetting is the setting of a shard. It begins with the fields of protectionSet.

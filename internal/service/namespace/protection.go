@@ -11,6 +11,8 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -41,7 +43,7 @@ func (c Client) InstallProtections(ctx context.Context, source PolicySource, pre
 
 // followProtections is the task that completes a failed InstallProtections, or repeats one that a forced
 // recovery has lost.
-func (source PolicySource) followProtections(ctx context.Context, leader *shard.Leader) {
+func (source PolicySource) followProtections(ctx context.Context, leader *multiraft.Leader) {
 	var confirmed core.PolicyVersion
 	for isLeading := true; isLeading; isLeading = core.Sleep(ctx, core.ComputeTickDelay(protectionCheckInterval)) {
 		if _, version := source(); version == confirmed {
@@ -49,20 +51,20 @@ func (source PolicySource) followProtections(ctx context.Context, leader *shard.
 		}
 		var installed shardSetting
 		current := source.getProtections()
-		err := leader.Read(func(reader *shard.Reader) { reader.GetSetting(&installed) })
+		err := leader.Read(func(reader *fsm.Reader) { reader.GetSetting(&installed) })
 		switch {
 		case err != nil:
 		case !current.Version.IsAfter(installed.Version):
 			confirmed = current.Version
 		case len(current.Policies)+len(installed.Policies) > 0:
-			header := shard.Header{Key: leader.GetStatus().Descriptor.Start}
+			header := fsm.Header{Key: leader.GetStatus().Descriptor.Start}
 			_, err = protectCommand.Call(ctx, leader.Router(), header, &current)
 		}
 		leader.LogFailure(ctx, "install protections", err)
 	}
 }
 
-func applyProtect(tx *shard.Transaction, _ shard.Key, protections *protectionSet) (shard.Key, error) {
+func applyProtect(tx *fsm.Transaction, _ shard.Key, protections *protectionSet) (shard.Key, error) {
 	var installed shardSetting
 	if tx.GetSetting(&installed); protections.Version.IsAfter(installed.Version) {
 		installed.Version, installed.Policies = protections.Version, protections.Policies
@@ -72,7 +74,7 @@ func applyProtect(tx *shard.Transaction, _ shard.Key, protections *protectionSet
 }
 
 // mergeProtections is the shard.Machine's MergeSetting.
-func mergeProtections(tx *shard.Transaction, rightSetting []byte) {
+func mergeProtections(tx *fsm.Transaction, rightSetting []byte) {
 	var right shardSetting
 	tx.Decode(rightSetting, &right)
 	_, _ = applyProtect(tx, "", &protectionSet{Version: right.Version, Policies: right.Policies}) // never fails
@@ -107,7 +109,7 @@ func (d *decodedSetting) UnmarshalMsg(encoded []byte) ([]byte, error) {
 
 // findProtection returns the protection of a stored link. Of a repository's links, tags and manifests can be
 // immutable, and the trash also takes the layers that a restore needs.
-func findProtection(reader *shard.Reader, file *core.File) core.Protection {
+func findProtection(reader *fsm.Reader, file *core.File) core.Protection {
 	isLayer := !isNamedByUser(file)
 	if file.Attributes.Expires != 0 || isLayer && file.Size == 0 {
 		return core.Protection{}
@@ -127,7 +129,7 @@ func isNamedByUser(file *core.File) bool {
 }
 
 // isIdentical reports whether two links differ only in their refs and times. Format 2 compared the local time too.
-func isIdentical(tx *shard.Transaction, a, b *core.File) bool {
+func isIdentical(tx *fsm.Transaction, a, b *core.File) bool {
 	if tx.IsBeforeFormat3() && !maps.Equal(a.Attributes.Metadata, b.Attributes.Metadata) {
 		return false
 	}
@@ -139,7 +141,7 @@ func isIdentical(tx *shard.Transaction, a, b *core.File) bool {
 
 // isRewrite reports whether next is the tag or manifest that current is. The registry writes those again to
 // fence their deletes, which no policy prevents. A tag is empty, and its metadata names the manifest.
-func isRewrite(tx *shard.Transaction, current, next *core.File) bool {
+func isRewrite(tx *fsm.Transaction, current, next *core.File) bool {
 	hasSameContent := current.Size > 0 && current.Fingerprint == next.Fingerprint
 	return current.Path.IsHidden() && (hasSameContent || isIdentical(tx, current, next))
 }
@@ -147,7 +149,7 @@ func isRewrite(tx *shard.Transaction, current, next *core.File) bool {
 // keepImmutableLink answers a save of the content that the immutable link current has. It succeeds only if a
 // read returns the requested attributes too, which format 2 did not require.
 func keepImmutableLink(
-	tx *shard.Transaction, current *core.File, requested *core.Attributes, policy *core.Policy,
+	tx *fsm.Transaction, current *core.File, requested *core.Attributes, policy *core.Policy,
 ) (linkResult, error) {
 	if name := current.Attributes.FindConflict(requested); name != "" && !tx.IsBeforeFormat3() {
 		return linkResult{}, fmt.Errorf("%w; the content is the same, but %.80q differs",

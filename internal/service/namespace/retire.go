@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -13,7 +14,7 @@ import (
 // precedes the index's refusal of such blobs, which would otherwise leave a link without content. It goes from
 // left to right, because a merge keeps the retired nodes of the left shard.
 func (c Client) RetireNodes(ctx context.Context, nodes []core.NodeID) (err error) {
-	for header := (shard.Header{}); ; {
+	for header := (fsm.Header{}); ; {
 		header.Key, err = retireCommand.Call(ctx, c.router, header, &retireRequest{Nodes: nodes})
 		if err != nil || header.Key == "" {
 			return err
@@ -22,7 +23,7 @@ func (c Client) RetireNodes(ctx context.Context, nodes []core.NodeID) (err error
 }
 
 // applyRetire returns the start of the next shard.
-func applyRetire(tx *shard.Transaction, _ shard.Key, request *retireRequest) (shard.Key, error) {
+func applyRetire(tx *fsm.Transaction, _ shard.Key, request *retireRequest) (shard.Key, error) {
 	var current shardSetting
 	tx.GetSetting(&current)
 	nodes := slices.Concat(current.RetiredNodes, request.Nodes)
@@ -33,7 +34,7 @@ func applyRetire(tx *shard.Transaction, _ shard.Key, request *retireRequest) (sh
 }
 
 // checkNotRetired returns core.ErrFenced if one of sealed is on a retired node. The save then seals again.
-func checkNotRetired(reader *shard.Reader, sealed []core.Location) error {
+func checkNotRetired(reader *fsm.Reader, sealed []core.Location) error {
 	if len(sealed) == 0 {
 		return nil
 	}

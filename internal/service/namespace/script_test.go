@@ -9,22 +9,23 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/scripttest"
 )
 
 func TestScripts(t *testing.T) {
 	scripttest.Suite{
-		NewMachine:   func() *shard.Machine { return NewMachine(MachineConfig{}) },
+		NewMachine:   func() *fsm.Machine { return NewMachine(MachineConfig{}).Machine },
 		RunCommand:   runScriptCommand,
 		DescribeRows: describeRows,
 	}.RunScripts(t)
 }
 
 // runScriptCommand takes the command ID from the argument id, or else from ref.
-func runScriptCommand(s *shard.Standalone, command scripttest.Command) (output string, err error) {
+func runScriptCommand(s *fsm.Standalone, command scripttest.Command) (output string, err error) {
 	path, ref := shard.Key(cmp.Or(command.GetString("path"), "file")), command.GetID("ref")
-	header := shard.Header{
+	header := fsm.Header{
 		Key: path, ID: cmp.Or(command.GetID("id"), ref), Epoch: command.GetEpoch("epoch"),
 		Expires: core.Timestamp(command.GetNumber("key-expires")),
 	}
@@ -81,9 +82,9 @@ func makeFingerprint(content string) (fingerprint core.Fingerprint) {
 }
 
 // describeRows requires that expiryTable agrees with the links.
-func describeRows(t *testing.T, reader *shard.Reader) (lines []string) {
-	var expectedExpiries, expiries []shard.Row
-	for row, value := range reader.Scan(shard.Row{Table: linkTable}) {
+func describeRows(t *testing.T, reader *fsm.Reader) (lines []string) {
+	var expectedExpiries, expiries []fsm.Row
+	for row, value := range reader.Scan(fsm.Row{Table: linkTable}) {
 		file := decodeLink(reader, row.Key, value)
 		ref, content := scripttest.FormatName(file.Ref[:]), scripttest.FormatName(file.Fingerprint[:])
 		lines = append(lines, fmt.Sprintf("path %s: ref=%s content=%q", row.Key, ref, content))
@@ -91,16 +92,16 @@ func describeRows(t *testing.T, reader *shard.Reader) (lines []string) {
 			expectedExpiries = append(expectedExpiries, makeExpiryRow(&file))
 		}
 	}
-	for row := range reader.Scan(shard.Row{Table: expiryTable}) {
+	for row := range reader.Scan(fsm.Row{Table: expiryTable}) {
 		expiries = append(expiries, row)
 	}
 	require.ElementsMatch(t, expectedExpiries, expiries)
-	for row := range reader.Scan(shard.Row{Table: acquisitionTable}) {
+	for row := range reader.Scan(fsm.Row{Table: acquisitionTable}) {
 		queued := Acquisitions.Get(reader, row.Key, row.ID)
 		ref, blobs := scripttest.FormatName(row.ID[:]), scripttest.FormatLocations(queued.Content.Replicas)
 		lines = append(lines, fmt.Sprintf("acquisition of %s: epoch=%d blobs=%v", ref, queued.Epoch, blobs))
 	}
-	for row := range reader.Scan(shard.Row{Table: shard.OutboxTable}) {
+	for row := range reader.Scan(fsm.Row{Table: fsm.OutboxTable}) {
 		ref := scripttest.FormatName(row.ID[:])
 		lines = append(lines, fmt.Sprintf("release of %s: ready=%t", ref, isAcquired(reader, row)))
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -24,7 +26,7 @@ func needsTemporaryMark(file *core.File) bool {
 
 // markTemporaryLinks is the task that takes the temporary links of disk format 1 out of the counters.
 // It ends after one pass over the shard's hidden links.
-func markTemporaryLinks(ctx context.Context, leader *shard.Leader) {
+func markTemporaryLinks(ctx context.Context, leader *multiraft.Leader) {
 	for start := shard.Key(core.HiddenPrefix); start != ""; {
 		next, err := markTemporaryBatch(ctx, leader, start)
 		leader.LogFailure(ctx, "mark temporary links", err)
@@ -37,28 +39,28 @@ func markTemporaryLinks(ctx context.Context, leader *shard.Leader) {
 }
 
 // markTemporaryBatch returns the start of the next batch, or the empty key at the end of the shard.
-func markTemporaryBatch(ctx context.Context, leader *shard.Leader, start shard.Key) (next shard.Key, err error) {
-	var calls []shard.Call[codec.Empty, codec.Empty]
-	err = leader.Read(func(reader *shard.Reader) {
-		for row, value := range reader.Scan(shard.Row{Table: linkTable, Key: start}) {
+func markTemporaryBatch(ctx context.Context, leader *multiraft.Leader, start shard.Key) (next shard.Key, err error) {
+	var calls []fsm.Call[codec.Empty, codec.Empty]
+	err = leader.Read(func(reader *fsm.Reader) {
+		for row, value := range reader.Scan(fsm.Row{Table: linkTable, Key: start}) {
 			if len(calls) == markBatchSize {
 				next = row.Key
 				return
 			}
 			if file := decodeLink(reader, row.Key, value); needsTemporaryMark(&file) {
-				calls = append(calls, shard.Call[codec.Empty, codec.Empty]{Header: shard.Header{Key: row.Key}})
+				calls = append(calls, fsm.Call[codec.Empty, codec.Empty]{Header: fsm.Header{Key: row.Key}})
 			}
 		}
 	})
 	markTemporaryCommand.CallBatch(ctx, leader.Router(), calls)
-	return next, cmp.Or(err, cmp.Or(shard.ListErrors(calls)...))
+	return next, cmp.Or(err, cmp.Or(fsm.ListErrors(calls)...))
 }
 
-func applyMarkTemporary(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {
+func applyMarkTemporary(tx *fsm.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {
 	if file := getLink(&tx.Reader, key); file != nil && needsTemporaryMark(file) {
 		tx.Counters().Bytes -= file.Size
 		file.Path, file.IsTemporary = "", true
-		tx.Set(shard.Row{Table: linkTable, Key: key}, file)
+		tx.Set(fsm.Row{Table: linkTable, Key: key}, file)
 	}
 	return codec.Empty{}, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
@@ -35,13 +36,13 @@ func TestLogicalBytesExcludeTemporaryLinksOfBothFormats(t *testing.T) {
 		client := namespace.NewClient(cluster.Nodes[0].Router)
 		expiring := core.Attributes{Expires: core.NewTimestamp(time.Now().Add(time.Hour))}
 		linkFile := func(path core.Path, file core.File) {
-			_, err := client.Link(t.Context(), shard.Header{Key: shard.Key(path)}, file, namespace.Evidence{},
+			_, err := client.Link(t.Context(), fsm.Header{Key: shard.Key(path)}, file, namespace.Evidence{},
 				core.Precondition{})
 			require.NoError(t, err)
 		}
 		unlinkFile := func(path core.Path) {
 			require.NoError(t, client.UnlinkAll(t.Context(), []namespace.UnlinkCall{
-				{Header: shard.Header{Key: shard.Key(path)}},
+				{Header: fsm.Header{Key: shard.Key(path)}},
 			})[0])
 		}
 		getOldPath := func(index int) core.Path { return core.HiddenPrefix + core.Path(fmt.Sprint("old/", index)) }

@@ -10,6 +10,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -52,7 +54,7 @@ func (c Client) queryTrashPage(
 		}
 		for shard.Key(cursor.Path) < keys.end {
 			request := &trashRequest{FirstRef: cursor.Ref, End: keys.end}
-			page, err := listTrashQuery.Call(ctx, c.router, shard.Header{Key: shard.Key(cursor.Path)}, request)
+			page, err := listTrashQuery.Call(ctx, c.router, fsm.Header{Key: shard.Key(cursor.Path)}, request)
 			cursor = TrashCursor{Path: page.NextPath, Ref: page.NextRef}
 			if err != nil || len(page.Files) > 0 {
 				return page.Files, cursor, err
@@ -64,25 +66,25 @@ func (c Client) queryTrashPage(
 
 // FindTrashed returns the trashed link of path that has ref, or for a zero ref the last one to be trashed.
 func (c Client) FindTrashed(ctx context.Context, path core.Path, ref core.RefID) (Resolution, error) {
-	return findTrashedQuery.Call(ctx, c.router, shard.Header{Key: shard.Key(path)}, &ref)
+	return findTrashedQuery.Call(ctx, c.router, fsm.Header{Key: shard.Key(path)}, &ref)
 }
 
 // Purge removes the trashed link of path that has ref, if there is one, and releases the ref.
 func (c Client) Purge(ctx context.Context, path core.Path, ref core.RefID) error {
-	_, err := purgeCommand.Call(ctx, c.router, shard.Header{Key: shard.Key(path)}, &ref)
+	_, err := purgeCommand.Call(ctx, c.router, fsm.Header{Key: shard.Key(path)}, &ref)
 	return err
 }
 
-func makeTrashRow(key shard.Key, ref core.RefID) shard.Row {
-	return shard.Row{Table: trashTable, Key: key, ID: ref}
+func makeTrashRow(key shard.Key, ref core.RefID) fsm.Row {
+	return fsm.Row{Table: trashTable, Key: key, ID: ref}
 }
 
-func (t *TrashedFile) makeExpiryRow() shard.Row {
+func (t *TrashedFile) makeExpiryRow() fsm.Row {
 	partition := uint64(t.Expires / expiryPeriod)
-	return shard.Row{Table: trashExpiryTable, Partition: partition, Key: shard.Key(t.File.Path), ID: t.File.Ref}
+	return fsm.Row{Table: trashExpiryTable, Partition: partition, Key: shard.Key(t.File.Path), ID: t.File.Ref}
 }
 
-func moveToTrash(tx *shard.Transaction, file *core.File, age time.Duration) {
+func moveToTrash(tx *fsm.Transaction, file *core.File, age time.Duration) {
 	coverage.Mark("link moved to the trash")
 	trashed := &TrashedFile{
 		File: *file, Deleted: tx.Time(), Expires: tx.Time().Add(age), Sequence: countTrashed(tx, file.Path),
@@ -92,12 +94,12 @@ func moveToTrash(tx *shard.Transaction, file *core.File, age time.Duration) {
 }
 
 // countTrashed returns the TrashedFile.Sequence of the next trashed link of path.
-func countTrashed(tx *shard.Transaction, path core.Path) uint64 {
+func countTrashed(tx *fsm.Transaction, path core.Path) uint64 {
 	if tx.IsBeforeFormat3() {
 		return 0
 	}
 	var counter trashCounter
-	row := shard.Row{Table: trashCounterTable, Key: shard.Key(path)}
+	row := fsm.Row{Table: trashCounterTable, Key: shard.Key(path)}
 	tx.Get(row, &counter)
 	counter.LastSequence++
 	counter.LinkCount++
@@ -106,7 +108,7 @@ func countTrashed(tx *shard.Transaction, path core.Path) uint64 {
 }
 
 // applyPurge may be repeated at any time, because a ref enters the trash only once.
-func (w linkWriter) applyPurge(tx *shard.Transaction, key shard.Key, ref *core.RefID) (codec.Empty, error) {
+func (w linkWriter) applyPurge(tx *fsm.Transaction, key shard.Key, ref *core.RefID) (codec.Empty, error) {
 	var trashed TrashedFile
 	if row := makeTrashRow(key, *ref); tx.Get(row, &trashed) {
 		coverage.Mark("trashed link purged")
@@ -120,9 +122,9 @@ func (w linkWriter) applyPurge(tx *shard.Transaction, key shard.Key, ref *core.R
 }
 
 // uncountTrashed removes the counter of a path together with the last link that it has numbered.
-func uncountTrashed(tx *shard.Transaction, trashed *TrashedFile) {
+func uncountTrashed(tx *fsm.Transaction, trashed *TrashedFile) {
 	var counter trashCounter
-	row := shard.Row{Table: trashCounterTable, Key: shard.Key(trashed.File.Path)}
+	row := fsm.Row{Table: trashCounterTable, Key: shard.Key(trashed.File.Path)}
 	if trashed.Sequence == 0 || !tx.Get(row, &counter) {
 		return
 	}
@@ -134,19 +136,19 @@ func uncountTrashed(tx *shard.Transaction, trashed *TrashedFile) {
 }
 
 // purgeExpired is the task that purges trashed links after TrashedFile.Expires.
-func purgeExpired(ctx context.Context, leader *shard.Leader) {
-	type purgeCall = shard.Call[core.RefID, codec.Empty]
-	shard.Queue[purgeCall]{
+func purgeExpired(ctx context.Context, leader *multiraft.Leader) {
+	type purgeCall = fsm.Call[core.RefID, codec.Empty]
+	multiraft.Queue[purgeCall]{
 		Table:       trashExpiryTable,
 		GetDueBound: func(ctx context.Context) uint64 { return getCurrentPeriod(ctx, leader) },
-		Decode: func(_ *shard.Reader, row shard.Row, _ []byte) purgeCall {
-			return purgeCall{Header: shard.Header{Key: row.Key}, Request: row.ID}
+		Decode: func(_ *fsm.Reader, row fsm.Row, _ []byte) purgeCall {
+			return purgeCall{Header: fsm.Header{Key: row.Key}, Request: row.ID}
 		},
 		Process: func(ctx context.Context, calls []purgeCall) { purgeCommand.CallBatch(ctx, leader.Router(), calls) },
 	}.Run(ctx, leader)
 }
 
-func serveFindTrashed(_ context.Context, reader *shard.Reader, key shard.Key, ref *core.RefID) (Resolution, error) {
+func serveFindTrashed(_ context.Context, reader *fsm.Reader, key shard.Key, ref *core.RefID) (Resolution, error) {
 	if *ref == (core.RefID{}) {
 		*ref = findLastTrashed(reader, key)
 	}
@@ -157,7 +159,7 @@ func serveFindTrashed(_ context.Context, reader *shard.Reader, key shard.Key, re
 	return Resolution{File: trashed.File, Acquisition: Acquisitions.Get(reader, key, *ref)}, nil
 }
 
-func findLastTrashed(reader *shard.Reader, key shard.Key) core.RefID {
+func findLastTrashed(reader *fsm.Reader, key shard.Key) core.RefID {
 	var last TrashedFile
 	for _, value := range reader.ScanUntil(makeTrashRow(key, core.RefID{}), makeTrashRow(key+"\x01", core.RefID{})) {
 		var next TrashedFile
@@ -172,7 +174,7 @@ func findLastTrashed(reader *shard.Reader, key shard.Key) core.RefID {
 }
 
 func serveListTrash(
-	_ context.Context, reader *shard.Reader, key shard.Key, request *trashRequest,
+	_ context.Context, reader *fsm.Reader, key shard.Key, request *trashRequest,
 ) (trashResponse, error) {
 	page, responseSize := trashResponse{NextPath: core.Path(min(request.End, getShardEnd(reader)))}, 0
 	first := makeTrashRow(key, request.FirstRef)

@@ -6,10 +6,11 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-type usageQuery = shard.Query[usageRequest, usageResponse]
+type usageQuery = fsm.Query[usageRequest, usageResponse]
 
 // MeasureUsage returns the usage of the files and repositories under prefix. It includes every write that
 // was acknowledged before the call.
@@ -86,7 +87,7 @@ func (c Client) queryUsage(
 }
 
 func (u *usageIndexes) serveTotal(
-	_ context.Context, reader *shard.Reader, start shard.Key, request *usageRequest,
+	_ context.Context, reader *fsm.Reader, start shard.Key, request *usageRequest,
 ) (usageResponse, error) {
 	response := usageResponse{ShardEnd: getShardEnd(reader)}
 	for _, counted := range u.getBlocks(reader, keyRange{start, request.End}) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -88,10 +89,10 @@ type block struct {
 	summary
 }
 
-func scanRange(reader *shard.Reader, keys keyRange) iter.Seq[*core.File] {
+func scanRange(reader *fsm.Reader, keys keyRange) iter.Seq[*core.File] {
 	return func(yield func(*core.File) bool) {
 		var file core.File
-		first, end := shard.Row{Table: linkTable, Key: keys.start}, shard.Row{Table: linkTable, Key: keys.end}
+		first, end := fsm.Row{Table: linkTable, Key: keys.start}, fsm.Row{Table: linkTable, Key: keys.end}
 		for row, value := range reader.ScanUntil(first, end) {
 			file = core.File{}
 			reader.Decode(value, &file)
@@ -102,9 +103,9 @@ func scanRange(reader *shard.Reader, keys keyRange) iter.Seq[*core.File] {
 	}
 }
 
-func scanTrashRange(reader *shard.Reader, keys keyRange) iter.Seq2[core.Path, summary] {
+func scanTrashRange(reader *fsm.Reader, keys keyRange) iter.Seq2[core.Path, summary] {
 	return func(yield func(core.Path, summary) bool) {
-		first, end := shard.Row{Table: trashTable, Key: keys.start}, shard.Row{Table: trashTable, Key: keys.end}
+		first, end := fsm.Row{Table: trashTable, Key: keys.start}, fsm.Row{Table: trashTable, Key: keys.end}
 		for _, value := range reader.ScanUntil(first, end) {
 			var trashed TrashedFile
 			if reader.Decode(value, &trashed); !yield(trashed.File.Path, summarizeTrashed(&trashed.File)) {
@@ -115,7 +116,7 @@ func scanTrashRange(reader *shard.Reader, keys keyRange) iter.Seq2[core.Path, su
 }
 
 // scanSummaries yields the summary of each link and each trashed link in keys, in path order.
-func scanSummaries(reader *shard.Reader, keys keyRange) iter.Seq2[core.Path, summary] {
+func scanSummaries(reader *fsm.Reader, keys keyRange) iter.Seq2[core.Path, summary] {
 	return func(yield func(core.Path, summary) bool) {
 		pullTrashed, stop := iter.Pull2(scanTrashRange(reader, keys))
 		defer stop()
@@ -138,7 +139,7 @@ func scanSummaries(reader *shard.Reader, keys keyRange) iter.Seq2[core.Path, sum
 }
 
 // scanBlocks reads the rows in keys, and returns consecutive blocks that cover exactly that range.
-func scanBlocks(reader *shard.Reader, keys keyRange) []block {
+func scanBlocks(reader *fsm.Reader, keys keyRange) []block {
 	var blocks []block
 	current := block{keyRange: keys}
 	var previous core.Path
@@ -155,7 +156,7 @@ func scanBlocks(reader *shard.Reader, keys keyRange) []block {
 }
 
 // resizeBlocks divides the blocks that have grown too large, and joins neighbors that have shrunk.
-func resizeBlocks(reader *shard.Reader, blocks []block) []block {
+func resizeBlocks(reader *fsm.Reader, blocks []block) []block {
 	resized := make([]block, 0, len(blocks)+1)
 	for _, next := range blocks {
 		switch last := len(resized) - 1; {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -99,7 +100,7 @@ func (c Client) queryDirectories(ctx context.Context, prefix, after core.Path, l
 
 // serveChildren scans only the blocks in which a directory begins or ends.
 func (u *usageIndexes) serveChildren(
-	_ context.Context, reader *shard.Reader, start shard.Key, request *usageRequest,
+	_ context.Context, reader *fsm.Reader, start shard.Key, request *usageRequest,
 ) (usageResponse, error) {
 	directories, prefix := childSet{}, request.Prefix
 	for _, next := range u.getBlocks(reader, keyRange{start, request.End}) {

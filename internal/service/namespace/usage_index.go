@@ -9,6 +9,8 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -43,7 +45,7 @@ type usageChange struct {
 }
 
 // withIndex runs use under the lock of the shard's index, if it has one.
-func (u *usageIndexes) withIndex(reader *shard.Reader, use func(*usageIndex)) {
+func (u *usageIndexes) withIndex(reader *fsm.Reader, use func(*usageIndex)) {
 	if found, isLeading := u.byShard.Load(reader.Descriptor().ID); isLeading {
 		index := found.(*usageIndex)
 		index.mu.Lock()
@@ -53,7 +55,7 @@ func (u *usageIndexes) withIndex(reader *shard.Reader, use func(*usageIndex)) {
 }
 
 // recordChange must be called for every link that enters or leaves linkTable or trashTable.
-func (u *usageIndexes) recordChange(tx *shard.Transaction, file *core.File, summarize func(*core.File) summary) {
+func (u *usageIndexes) recordChange(tx *fsm.Transaction, file *core.File, summarize func(*core.File) summary) {
 	u.withIndex(&tx.Reader, func(index *usageIndex) {
 		change := usageChange{shard.Key(file.Path), summarize(file)}
 		if index.isUpdating {
@@ -66,7 +68,7 @@ func (u *usageIndexes) recordChange(tx *shard.Transaction, file *core.File, summ
 }
 
 // getBlocks returns consecutive blocks that cover exactly the shard's part of keys.
-func (u *usageIndexes) getBlocks(reader *shard.Reader, keys keyRange) []block {
+func (u *usageIndexes) getBlocks(reader *fsm.Reader, keys keyRange) []block {
 	keys.end = min(keys.end, getShardEnd(reader))
 	var inner []block
 	u.withIndex(reader, func(index *usageIndex) {
@@ -87,7 +89,7 @@ func (u *usageIndexes) getBlocks(reader *shard.Reader, keys keyRange) []block {
 }
 
 // maintainIndex is the task that builds the shard's index and keeps its blocks small.
-func (u *usageIndexes) maintainIndex(ctx context.Context, leader *shard.Leader) {
+func (u *usageIndexes) maintainIndex(ctx context.Context, leader *multiraft.Leader) {
 	id, index := leader.GetStatus().Descriptor.ID, &usageIndex{requested: make(chan struct{}, 1)}
 	u.byShard.Store(id, index)
 	defer u.byShard.CompareAndDelete(id, index)
@@ -114,13 +116,13 @@ func (x *usageIndex) isResizeDue(descriptor *shard.Descriptor) bool {
 }
 
 // updateBlocks scans without the lock, so that it delays no command.
-func (x *usageIndex) updateBlocks(ctx context.Context, leader *shard.Leader) error {
+func (x *usageIndex) updateBlocks(ctx context.Context, leader *multiraft.Leader) error {
 	var next usageIndex
 	err := leader.ReadSnapshot(ctx, func() {
 		x.mu.Lock()
 		defer x.mu.Unlock()
 		next.blocks, next.generation, x.isUpdating = slices.Clone(x.blocks), x.generation, true
-	}, func(reader *shard.Reader) {
+	}, func(reader *fsm.Reader) {
 		if descriptor := reader.Descriptor(); next.isCurrent(descriptor) {
 			next.blocks = resizeBlocks(reader, next.blocks)
 		} else {

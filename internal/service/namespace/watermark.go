@@ -10,6 +10,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -34,20 +37,20 @@ const (
 // RaiseWatermark asks for the cluster's watermark to reach target, and returns its value after a short
 // wait. Links with a lower epoch are fenced from then on.
 func (c Client) RaiseWatermark(ctx context.Context, target core.Epoch) (core.Epoch, error) {
-	return watermarkQuery.Call(ctx, c.router, shard.Header{}, &target)
+	return watermarkQuery.Call(ctx, c.router, fsm.Header{}, &target)
 }
 
-func serveReport(_ context.Context, reader *shard.Reader, _ shard.Key, _ *codec.Empty) (watermarkReport, error) {
+func serveReport(_ context.Context, reader *fsm.Reader, _ shard.Key, _ *codec.Empty) (watermarkReport, error) {
 	report := watermarkReport{Floor: reader.Floor(), Watermark: reader.Floor(), End: reader.Descriptor().End}
 	var acquisition Acquisition
-	for _, value := range reader.Scan(shard.Row{Table: acquisitionTable}) {
+	for _, value := range reader.Scan(fsm.Row{Table: acquisitionTable}) {
 		reader.Decode(value, &acquisition)
 		report.Watermark = min(report.Watermark, acquisition.Epoch)
 	}
 	return report, nil
 }
 
-func applyRaiseFloor(tx *shard.Transaction, _ shard.Key, floor *core.Epoch) (codec.Empty, error) {
+func applyRaiseFloor(tx *fsm.Transaction, _ shard.Key, floor *core.Epoch) (codec.Empty, error) {
 	tx.Fence(*floor - 1)
 	return codec.Empty{}, nil
 }
@@ -87,7 +90,7 @@ func (c *watermarkCollector) resetWatermark() {
 }
 
 func (c *watermarkCollector) serveWatermark(
-	ctx context.Context, _ *shard.Reader, _ shard.Key, target *core.Epoch,
+	ctx context.Context, _ *fsm.Reader, _ shard.Key, target *core.Epoch,
 ) (core.Epoch, error) {
 	ctx, cancel := context.WithTimeout(ctx, watermarkPollTimeout)
 	defer cancel()
@@ -105,7 +108,7 @@ func (c *watermarkCollector) serveWatermark(
 }
 
 // runRounds is the task that collects the watermark until it has reached the target.
-func (c *watermarkCollector) runRounds(ctx context.Context, leader *shard.Leader) {
+func (c *watermarkCollector) runRounds(ctx context.Context, leader *multiraft.Leader) {
 	if leader.GetStatus().Descriptor.Start != "" {
 		return
 	}
@@ -125,7 +128,7 @@ func (c *watermarkCollector) runRounds(ctx context.Context, leader *shard.Leader
 
 // raiseShards returns once the watermark has reached target. Each round calls only the shards that are
 // still below it, so one unavailable shard causes no load on the others.
-func (c *watermarkCollector) raiseShards(ctx context.Context, router *shard.Router, target core.Epoch) {
+func (c *watermarkCollector) raiseShards(ctx context.Context, router *routing.Router, target core.Epoch) {
 	lagging := keyRange{end: maxKey}.splitByShards(router.Map().List(shard.Namespace))
 	for len(lagging) > 0 && ctx.Err() == nil {
 		reports, errs := rangeOperation[codec.Empty, watermarkReport]{
@@ -155,7 +158,7 @@ func (c *watermarkCollector) raiseShards(ctx context.Context, router *shard.Rout
 
 func (r watermarkReport) getEnd() shard.Key { return cmp.Or(r.End, maxKey) }
 
-type raiseCall = shard.Call[core.Epoch, codec.Empty]
+type raiseCall = fsm.Call[core.Epoch, codec.Empty]
 
 // watermarkRound is the outcome of one round of reports.
 type watermarkRound struct {
@@ -174,7 +177,7 @@ func (r *watermarkRound) addReports(keys keyRange, reports []watermarkReport) {
 		r.watermark = min(r.watermark, report.Watermark)
 		isLagging = isLagging || report.Watermark < r.target
 		if report.Floor < r.target && start < keys.end {
-			r.raises = append(r.raises, raiseCall{Header: shard.Header{Key: start}, Request: r.target})
+			r.raises = append(r.raises, raiseCall{Header: fsm.Header{Key: start}, Request: r.target})
 		}
 		start = report.getEnd()
 	}

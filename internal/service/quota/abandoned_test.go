@@ -13,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
@@ -85,7 +86,7 @@ func TestDelayedLinkOfAnAbandonedSaveExceedsNoQuota(t *testing.T) {
 
 func findNamespaceLeader(cluster *nodetest.Cluster) *node.Node {
 	return cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(member *node.Node) bool {
-		return slices.ContainsFunc(member.Shards.ListStatuses(), func(status shard.Status) bool {
+		return slices.ContainsFunc(member.Shards.ListStatuses(), func(status multiraft.Status) bool {
 			return status.Descriptor.Kind == shard.Namespace && status.Leader == member.ID()
 		})
 	})]

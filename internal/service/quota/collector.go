@@ -7,6 +7,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -14,7 +15,7 @@ import (
 const measureTimeout = 800 * time.Millisecond
 
 // RegisterCollector makes machine, that of the namespace, measure the prefixes for the Guards of all nodes.
-func (g *Guard) RegisterCollector(machine *shard.Machine) {
+func (g *Guard) RegisterCollector(machine *fsm.Machine) {
 	var latest atomic.Pointer[measurement]
 	measurements := newRounds(measureTimeout, func(ctx context.Context) {
 		// The status reports an unavailable shard.
@@ -27,7 +28,7 @@ func (g *Guard) RegisterCollector(machine *shard.Machine) {
 		latest.Store(measured)
 	})
 	measureQuery.Handle(machine,
-		func(ctx context.Context, _ *shard.Reader, _ shard.Key, _ *codec.Empty) (measurement, error) {
+		func(ctx context.Context, _ *fsm.Reader, _ shard.Key, _ *codec.Empty) (measurement, error) {
 			if err := measurements.awaitRound(ctx); err != nil {
 				return measurement{}, err
 			}

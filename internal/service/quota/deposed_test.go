@@ -14,6 +14,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/service/quota"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
@@ -30,7 +32,7 @@ func TestDeposedLeaderReleasesNoBytesOfASave(t *testing.T) {
 			_, isReplica := keys.FindReplica(member.ID())
 			return !isReplica
 		})]
-		router := shard.NewRouter(poller.Endpoint, &shard.Map{}) // The directory does not tell it of the new leader.
+		router := routing.NewRouter(poller.Endpoint, &routing.Map{}) // The directory does not tell it of the new leader.
 		router.Map().Update(keys)
 		guard := quota.NewGuard(router, listTeamQuota)
 		reservation, err := guard.Reserve(t.Context(), quota.Charge{Path: "team/first", Size: 60})
@@ -47,7 +49,7 @@ func TestDeposedLeaderReleasesNoBytesOfASave(t *testing.T) {
 		}
 		// A link without blobs does not depend on the old leader's disk.
 		file := core.File{Fingerprint: core.EmptyFingerprint, Size: 60, Ref: core.NewID[core.RefID]()}
-		_, err = namespace.NewClient(follower.Router).Link(t.Context(), shard.Header{Key: "team/first"}, file,
+		_, err = namespace.NewClient(follower.Router).Link(t.Context(), fsm.Header{Key: "team/first"}, file,
 			namespace.Evidence{}, core.Precondition{})
 		require.NoError(t, err)
 		reservation.Finish(true)

@@ -10,13 +10,14 @@ package quota
 
 import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:vartuple measurement
 
-var measureQuery = shard.NewQuery[codec.Empty, measurement](shard.Namespace, 50).AllowStale()
+var measureQuery = fsm.NewQuery[codec.Empty, measurement](shard.Namespace, 50).AllowStale()
 
 // measurement was taken after its request arrived.
 type measurement struct {

@@ -13,7 +13,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 
 // Guard enforces the quotas on one node's saves.
 type Guard struct {
-	router       *shard.Router
+	router       *routing.Router
 	namespace    namespace.Client
 	listPolicies func() core.Policies
 	polls        *rounds
@@ -94,7 +95,7 @@ func (m *meter) applyMeasurement(measured int64, before meter) {
 }
 
 // NewGuard returns a Guard for the quotas among the result of listPolicies.
-func NewGuard(router *shard.Router, listPolicies func() core.Policies) *Guard {
+func NewGuard(router *routing.Router, listPolicies func() core.Policies) *Guard {
 	g := &Guard{router: router, namespace: namespace.NewClient(router), listPolicies: listPolicies}
 	g.polls, g.accounts = newRounds(pollTimeout, g.pollUsage), map[core.Path]*account{}
 	g.reservedByPath, g.reservedByOwner = byteCounts{}, byteCounts{}
@@ -371,7 +372,7 @@ func (g *Guard) pollUsage(ctx context.Context) {
 	var directTotals map[core.Path]namespace.Usage
 	var directPoll sync.WaitGroup
 	directPoll.Go(func() { directTotals, _ = g.namespace.MeasureQuotas(ctx, directQuotas) })
-	response, _ := measureQuery.Call(ctx, g.router, shard.Header{}, &codec.Empty{})
+	response, _ := measureQuery.Call(ctx, g.router, fsm.Header{}, &codec.Empty{})
 	directPoll.Wait()
 	g.mu.Lock()
 	defer g.mu.Unlock()

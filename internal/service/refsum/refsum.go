@@ -16,6 +16,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -52,18 +54,18 @@ func (r Ref) computeHash() uint64 {
 }
 
 // RecordInsertion adds r to the sum of the shard's kind. The other kind must use the same Epoch.
-func (r Ref) RecordInsertion(tx *shard.Transaction) { tx.AddToSum(r.Epoch, r.computeHash()) }
+func (r Ref) RecordInsertion(tx *fsm.Transaction) { tx.AddToSum(r.Epoch, r.computeHash()) }
 
 // RecordRemoval undoes RecordInsertion. Here Epoch dates the removal.
-func (r Ref) RecordRemoval(tx *shard.Transaction) { tx.AddToSum(r.Epoch, -r.computeHash()) }
+func (r Ref) RecordRemoval(tx *fsm.Transaction) { tx.AddToSum(r.Epoch, -r.computeHash()) }
 
 // MeasureImbalance returns the sum of the links less that of the refs, with one call for each shard. A link or a ref
 // without its counterpart changes the result, as does an outbox row that is older than deliveryEpochs. It is zero
 // unless an upgrade or a forced recovery has offset it.
-func MeasureImbalance(ctx context.Context, router *shard.Router) (uint64, error) {
+func MeasureImbalance(ctx context.Context, router *routing.Router) (uint64, error) {
 	epoch := max(router.Endpoint().Epochs().Now(), deliveryEpochs) - deliveryEpochs
-	linkSum, linkErr := router.CollectSum(ctx, shard.Namespace, epoch)
-	refSum, refErr := router.CollectSum(ctx, shard.Index, epoch)
+	linkSum, linkErr := fsm.CollectSum(ctx, router, shard.Namespace, epoch)
+	refSum, refErr := fsm.CollectSum(ctx, router, shard.Index, epoch)
 	return linkSum - refSum, errors.Join(linkErr, refErr)
 }
 
@@ -74,7 +76,7 @@ type Position struct {
 }
 
 // Source yields the refs of a shard from first onward, in the order of their positions.
-type Source func(reader *shard.Reader, first Position) iter.Seq2[Position, Ref]
+type Source func(reader *fsm.Reader, first Position) iter.Seq2[Position, Ref]
 
 // Selection has one bit for each bucket.
 type Selection []byte
@@ -101,7 +103,7 @@ type response struct {
 type Sums []uint64
 
 // CountBuckets returns a length for Sums that suits the size of the cluster.
-func CountBuckets(shards *shard.Map) int {
+func CountBuckets(shards *routing.Map) int {
 	return min(max(shards.EstimateCount(shard.Namespace), 1)*bucketsPerShard, maxBucketCount)
 }
 
@@ -122,18 +124,18 @@ func (s Sums) SelectDifferences(other Sums) (selection Selection) {
 // Scanner reads the refs that one kind of shard knows. Its methods pass each error to mayRetry, and repeat the
 // page unless that returns false.
 type Scanner struct {
-	query shard.Query[request, response]
+	query fsm.Query[request, response]
 }
 
 // NewScanner declares a scanner with one of the machine's operation codes.
 func NewScanner(kind shard.Kind, code uint8) Scanner {
-	return Scanner{shard.NewQuery[request, response](kind, code)}
+	return Scanner{fsm.NewQuery[request, response](kind, code)}
 }
 
 // Handle registers the scanner.
-func (s Scanner) Handle(machine *shard.Machine, source Source) {
+func (s Scanner) Handle(machine *fsm.Machine, source Source) {
 	s.query.Handle(machine, func(
-		_ context.Context, reader *shard.Reader, key shard.Key, asked *request,
+		_ context.Context, reader *fsm.Reader, key shard.Key, asked *request,
 	) (response, error) {
 		page := response{Next: Position{Key: reader.Descriptor().End}}
 		rowCount, previous := 0, Position{}
@@ -155,7 +157,7 @@ func (s Scanner) Handle(machine *shard.Machine, source Source) {
 
 // ComputeSums reads all refs. bucketCount must be a multiple of 8.
 func (s Scanner) ComputeSums(
-	ctx context.Context, router *shard.Router, bucketCount int, mayRetry func(error) bool,
+	ctx context.Context, router *routing.Router, bucketCount int, mayRetry func(error) bool,
 ) Sums {
 	sums := make(Sums, bucketCount)
 	s.visitPages(ctx, router, nil, mayRetry, func(page *response) error {
@@ -169,7 +171,7 @@ func (s Scanner) ComputeSums(
 
 // VisitSelection passes the refs of selection, which must not be empty, to visit in order and in batches.
 func (s Scanner) VisitSelection(
-	ctx context.Context, router *shard.Router, selection Selection, mayRetry func(error) bool, visit func([]Ref) error,
+	ctx context.Context, router *routing.Router, selection Selection, mayRetry func(error) bool, visit func([]Ref) error,
 ) {
 	s.visitPages(ctx, router, selection, mayRetry, func(page *response) error {
 		if len(page.Refs) == 0 {
@@ -181,12 +183,12 @@ func (s Scanner) VisitSelection(
 
 // visitPages has one call in progress at a time, so it occupies at most one core of the cluster.
 func (s Scanner) visitPages(
-	ctx context.Context, router *shard.Router, selection Selection, mayRetry func(error) bool,
+	ctx context.Context, router *routing.Router, selection Selection, mayRetry func(error) bool,
 	visit func(*response) error,
 ) {
 	for next := (Position{}); ; {
 		asked := &request{FirstID: next.ID, Selection: selection}
-		page, err := s.query.Call(ctx, router, shard.Header{Key: next.Key}, asked)
+		page, err := s.query.Call(ctx, router, fsm.Header{Key: next.Key}, asked)
 		if err == nil {
 			err = visit(&page)
 		}

@@ -7,16 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 func TestWatermarkIsForgottenWhenItsCollectorIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		member, shards := nodetest.Start(t, 3).Nodes[0], &shard.Map{}
+		member, shards := nodetest.Start(t, 3).Nodes[0], &routing.Map{}
 		collector, _ := member.Router.Map().Lookup(shard.Namespace, "")
 		shards.Update(collector)
-		tracker := watermark.NewTracker(shard.NewRouter(member.Endpoint, shards), watermark.MaxLag)
+		tracker := watermark.NewTracker(routing.NewRouter(member.Endpoint, shards), watermark.MaxLag)
 		epoch := member.Endpoint.Epochs().Now()
 		require.NoError(t, tracker.WaitUntilAbove(t.Context(), epoch))
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -24,7 +26,7 @@ type Tracker struct {
 	namespace namespace.Client
 	epochs    *core.EpochClock
 	lag       core.Epoch
-	shards    *shard.Map
+	shards    *routing.Map
 	// Reset replaces known, so that no earlier call can raise it.
 	known atomic.Pointer[knownWatermark]
 }
@@ -36,7 +38,7 @@ type knownWatermark struct {
 }
 
 // NewTracker returns a Tracker with a lag of 1 to MaxLag epochs.
-func NewTracker(router *shard.Router, lag core.Epoch) *Tracker {
+func NewTracker(router *routing.Router, lag core.Epoch) *Tracker {
 	t := &Tracker{
 		namespace: namespace.NewClient(router), epochs: router.Endpoint().Epochs(), lag: min(max(lag, 1), MaxLag),
 		shards: router.Map(),
@@ -55,7 +57,7 @@ func (t *Tracker) getCollectorGeneration() uint64 {
 
 // getKnown forgets the values of a replaced collector, which a node can still ask after it has learned of the loss.
 func (t *Tracker) getKnown() *knownWatermark {
-	if shard.IsReplacement(t.getCollectorGeneration(), t.known.Load().generation) {
+	if multiraft.IsReplacement(t.getCollectorGeneration(), t.known.Load().generation) {
 		t.Reset()
 	}
 	return t.known.Load()

@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 func (k Kind) String() string {
-	return [kindCount]string{Control: "control", Namespace: "namespace", Index: "index"}[k]
+	return [KindCount]string{Control: "control", Namespace: "namespace", Index: "index"}[k]
 }
 
 func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
@@ -19,7 +17,8 @@ func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 // Contains reports whether key is in the shard's range.
 func (d *Descriptor) Contains(key Key) bool { return key >= d.Start && (d.End == "" || key < d.End) }
 
-func (d *Descriptor) overlaps(other *Descriptor) bool {
+// Overlaps reports whether the two shards have a key in common.
+func (d *Descriptor) Overlaps(other *Descriptor) bool {
 	return d.Kind == other.Kind && (d.Contains(other.Start) || other.Contains(d.Start))
 }
 
@@ -28,7 +27,8 @@ func (d *Descriptor) FindReplica(node core.NodeID) (Replica, bool) {
 	return d.findReplicaFunc(func(replica Replica) bool { return replica.Node == node })
 }
 
-func (d *Descriptor) findReplicaByID(id ReplicaID) (Replica, bool) {
+// FindReplicaByID returns the replica that has id.
+func (d *Descriptor) FindReplicaByID(id ReplicaID) (Replica, bool) {
 	return d.findReplicaFunc(func(replica Replica) bool { return replica.ID == id })
 }
 
@@ -50,22 +50,6 @@ func (d *Descriptor) CountVoters() int {
 	return count
 }
 
-func (d *Descriptor) buildConfState() *raftpb.ConfState {
-	confState := &raftpb.ConfState{}
-	for _, replica := range d.Replicas {
-		if !d.IsVoter(replica) {
-			confState.Learners = append(confState.Learners, uint64(replica.ID))
-		}
-	}
-	voterLists := []*[]uint64{&confState.Voters, &confState.VotersOutgoing}
-	for index, voters := range d.listConfigurations() {
-		for _, voter := range voters {
-			*voterLists[index] = append(*voterLists[index], uint64(voter.ID))
-		}
-	}
-	return confState
-}
-
 // Add adds other to c.
 func (c *Counters) Add(other Counters) {
 	c.Rows += other.Rows
@@ -78,16 +62,23 @@ func (c *Counters) Subtract(other Counters) {
 	c.Add(Counters{Rows: -other.Rows, Items: -other.Items, Bytes: -other.Bytes})
 }
 
-// compare orders logs by their last positions, as a Raft election does.
-func (p Position) compare(other Position) int {
+// Compare orders logs by their last positions, as a Raft election does.
+func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
-func (s *state) servesKey(key Key) bool { return !s.IsFrozen && s.Descriptor.Contains(key) }
-
-// isSupersededBy reports whether owner, a descriptor that covers the shard's first key, proves that
-// this replica was removed or that its shard was merged away.
-func (s *state) isSupersededBy(owner *Descriptor) bool {
-	_, isMember := owner.findReplicaByID(s.Self)
-	return owner.Generation >= s.Descriptor.Generation && (owner.ID != s.Descriptor.ID || !isMember)
+// DescribeRange names the keys of the shard for the operator.
+func (d *Descriptor) DescribeRange() string {
+	noun, verb := "paths", "%q"
+	if d.Kind == Index {
+		noun, verb = "index entries of the hashes", "%x"
+	}
+	start, end := "the first", "the last"
+	if d.Start != "" {
+		start = fmt.Sprintf(verb, d.Start)
+	}
+	if d.End != "" {
+		end = "before " + fmt.Sprintf(verb, d.End)
+	}
+	return fmt.Sprintf("the %s from %s to %s", noun, start, end)
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // EnvironmentVariable holds the JSON encoding of a Config.
@@ -82,7 +82,7 @@ type Counters struct {
 type Report struct {
 	Counters
 	Node             core.NodeID
-	Shards           []shard.Status
+	Shards           []multiraft.Status
 	Usage            blob.Usage
 	Epoch            core.Epoch
 	ClaimWaiterCount int64

@@ -31,23 +31,23 @@ type rule struct {
 var (
 	// declarationRules match the generic functions that bind message types to a name or a number.
 	declarationRules = []rule{
-		{regexp.MustCompile(`/rpc\.New|/shard\.NewQuery`), sent},
-		{regexp.MustCompile(`/shard\.New|/fence\.NewResolver`), stored | sent},
+		{regexp.MustCompile(`/rpc\.New|/fsm\.NewQuery`), sent},
+		{regexp.MustCompile(`/fsm\.New(Command|Outbox)|/fence\.NewResolver`), stored | sent},
 	}
 	// callRules match "CALLING_FILE FUNCTION" for the calls that encode or decode a message. A message
 	// that no rule reaches counts as both stored and sent.
 	callRules = []rule{
-		{regexp.MustCompile(`/(rpc|content/\w+)/\w+\.go |/shard/message\.go | .*/rpc\.`), sent},
-		{regexp.MustCompile(` .*/shard\.(Reader|Transaction)\)`), stored | sent}, // snapshots carry all rows
+		{regexp.MustCompile(`/(rpc|content/\w+)/\w+\.go |/multiraft/message\.go | .*/rpc\.`), sent},
+		{regexp.MustCompile(` .*/fsm\.(Reader|Transaction)\)`), stored | sent}, // snapshots carry all rows
 		{regexp.MustCompile(` .*/(codec|database)\.`), stored},
 	}
 	// constantRules match "PACKAGE_PATH.NAME TYPE VALUE" for the constants whose type is not a message.
 	constantRules = []rule{
-		{regexp.MustCompile(` shard\.Table |/shard\.code[A-Z]| "\\xff`), stored | sent},
+		{regexp.MustCompile(` fsm\.Table |/fsm\.[cC]ode[A-Z]| "\\xff`), stored | sent},
 		{regexp.MustCompile(`/(rpc|transport)\.(frame[A-Z]|headerSize |\w+Protocol )`), sent},
 		{regexp.MustCompile(`/blob\.(table|header|encoding|catalogVersion|UnknownEpoch)`), stored},
 		{regexp.MustCompile(`/disk\.(registryKey|labelFile|labelFormat) `), stored},
-		{regexp.MustCompile(`/(node|shard|control)\.\w+(Key|Prefix|Name|File) untyped (string|rune)`), stored},
+		{regexp.MustCompile(`/(node|fsm|multiraft|control)\.\w+(Key|Prefix|Name|File) untyped (string|rune)`), stored},
 	}
 )
 

@@ -13,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -43,7 +44,7 @@ func (v CommitDroppingVolume) Put(ctx context.Context, request volume.PutRequest
 		require.NoError(t, err)
 		blobs, epoch = append(blobs, core.Location{Node: host.ID(), Blob: key.ID}), min(epoch, sealedEpoch)
 	}
-	header := shard.Header{Key: shard.Key(request.Path), ID: core.NewID[core.CommandID](), Epoch: epoch}
+	header := fsm.Header{Key: shard.Key(request.Path), ID: core.NewID[core.CommandID](), Epoch: epoch}
 	_, err = namespace.NewClient(coordinator.Router).Link(ctx, header, file,
 		namespace.Evidence{Blobs: blobs, IsSealed: true}, request.Precondition)
 	require.NoError(t, err)

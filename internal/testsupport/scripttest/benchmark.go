@@ -12,24 +12,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/platform/database"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 )
 
 // Follower measures the work of one replica that applies log entries.
 type Follower struct {
-	*shard.Standalone
+	*fsm.Standalone
 	b  *testing.B
 	db *pebble.DB
 }
 
 // NewFollower returns an empty shard in a store on disk, with the default sizes.
-func NewFollower(b *testing.B, machine *shard.Machine) *Follower {
+func NewFollower(b *testing.B, machine *fsm.Machine) *Follower {
 	db, err := database.Open(database.Config{
 		FS: vfs.Default, Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, db.Close()) })
-	follower := &Follower{Standalone: shard.NewStandalone(db, machine), b: b, db: db}
+	follower := &Follower{Standalone: fsm.NewStandalone(db, machine), b: b, db: db}
 	follower.VerifiesInserts = false
 	return follower
 }

@@ -29,16 +29,17 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // Suite adapts a state machine to scripts.
 type Suite struct {
-	NewMachine func() *shard.Machine
+	NewMachine func() *fsm.Machine
 	// RunCommand returns the output of a command, or "" for "ok". Of an error, the class is printed.
-	RunCommand func(*shard.Standalone, Command) (string, error)
+	RunCommand func(*fsm.Standalone, Command) (string, error)
 	// DescribeRows returns the lines of the state, and checks the machine's invariants.
-	DescribeRows func(*testing.T, *shard.Reader) []string
+	DescribeRows func(*testing.T, *fsm.Reader) []string
 }
 
 // RunScripts runs each script on an empty shard.
@@ -60,8 +61,8 @@ type script struct {
 	Suite
 	t       *testing.T
 	db      *pebble.DB
-	machine *shard.Machine
-	shard   *shard.Standalone
+	machine *fsm.Machine
+	shard   *fsm.Standalone
 	// history holds the commands of the directives so far.
 	history []string
 }
@@ -88,7 +89,7 @@ func (s *script) runDirective(_ *testing.T, directive *datadriven.TestData) stri
 func (s *script) replayLines(lines []string) {
 	require.NoError(s.t, s.db.DeleteRange([]byte{0}, []byte{0xff}, pebble.NoSync))
 	s.machine = s.NewMachine()
-	s.shard = shard.NewStandalone(s.db, s.machine)
+	s.shard = fsm.NewStandalone(s.db, s.machine)
 	for _, line := range lines {
 		s.runLine(line)
 		s.describeState() // checks the invariants
@@ -118,7 +119,7 @@ func (s *script) runLine(line string) (output string) {
 func (s *script) describeState() string {
 	reader := s.shard.NewReader()
 	var expected shard.Counters
-	for row, value := range reader.Scan(shard.Row{Table: s.machine.PrimaryTable}) {
+	for row, value := range reader.Scan(fsm.Row{Table: s.machine.PrimaryTable}) {
 		expected.Add(s.machine.Measure(reader, row.Key, value))
 	}
 	require.Equal(s.t, expected, s.shard.GetCounters())

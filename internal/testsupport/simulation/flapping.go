@@ -9,6 +9,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -47,8 +48,8 @@ type raftTrigger struct {
 // offerEvents lets the faults that wait for the last step strike before the replica continues.
 func (r *observedReplica) offerEvents() {
 	current, previous := r.current, r.previous
-	hasChange := slices.ContainsFunc(current.Appended, func(entry shard.ObservedEntry) bool {
-		return entry.Effect != shard.ChangesRows
+	hasChange := slices.ContainsFunc(current.Appended, func(entry multiraft.ObservedEntry) bool {
+		return entry.Effect != multiraft.ChangesRows
 	})
 	hasOccurred := [raftEventCount]bool{
 		termRaised:     current.Term > previous.Term,
@@ -135,7 +136,7 @@ func flapPartition(i *instance) {
 
 // changeShard starts a move, handover, split or merge, as the balancer may at any time.
 func (s *simulation) changeShard(id shard.ID) {
-	s.callLeaders(id, func(ctx context.Context, n *node.Node, leader *shard.Leader) error {
+	s.callLeaders(id, func(ctx context.Context, n *node.Node, leader *multiraft.Leader) error {
 		ctx, cancel := context.WithTimeout(ctx, maxFlapInterval)
 		defer cancel()
 		descriptor := leader.GetStatus().Descriptor
@@ -157,7 +158,7 @@ func (s *simulation) changeShard(id shard.ID) {
 }
 
 // startMove adds a learner on another host. The balancer then promotes it and removes a voter.
-func startMove(ctx context.Context, n *node.Node, leader *shard.Leader) error {
+func startMove(ctx context.Context, n *node.Node, leader *multiraft.Leader) error {
 	descriptor := leader.GetStatus().Descriptor
 	candidates, _ := n.Mirror.ListMembers()
 	for _, replica := range descriptor.Replicas {
@@ -176,7 +177,7 @@ func startMove(ctx context.Context, n *node.Node, leader *shard.Leader) error {
 }
 
 // callLeaders runs function on each node that believes that it leads shard id, and ignores its error.
-func (s *simulation) callLeaders(id shard.ID, function func(context.Context, *node.Node, *shard.Leader) error) {
+func (s *simulation) callLeaders(id shard.ID, function func(context.Context, *node.Node, *multiraft.Leader) error) {
 	for _, i := range s.instances {
 		p := i.process
 		if p == nil || p.leaders[id] == nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -68,7 +69,7 @@ func (s *simulation) pauseControlLeader(duration time.Duration) {
 
 // selectLeaders returns the instances that believe that they lead a shard of kind.
 func (s *simulation) selectLeaders(kind shard.Kind) []*instance {
-	isLeader := func(status shard.Status) bool { return status.IsLeader && status.Descriptor.Kind == kind }
+	isLeader := func(status multiraft.Status) bool { return status.IsLeader && status.Descriptor.Kind == kind }
 	return s.selectInstances(func(i *instance) bool {
 		return i.getNode() != nil && slices.ContainsFunc(i.getNode().Shards.ListStatuses(), isLeader)
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/scheduler"
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/stall"
@@ -39,7 +40,7 @@ type process struct {
 	node   *node.Node
 	killed chan struct{}
 	// leaders holds the latest leadership of each shard, which may have ended.
-	leaders map[shard.ID]*shard.Leader
+	leaders map[shard.ID]*multiraft.Leader
 	// isClosing means that the stores of node may no longer be used directly.
 	isClosing bool
 	// hasInjectedError is set once an fsync has failed with errInjectedSync.
@@ -53,7 +54,7 @@ func (i *instance) startProcess() {
 	}
 	p := &process{
 		instance: i, transport: i.network.NewTransport(i.address),
-		killed: make(chan struct{}), leaders: map[shard.ID]*shard.Leader{},
+		killed: make(chan struct{}), leaders: map[shard.ID]*multiraft.Leader{},
 	}
 	i.process, p.OnPanic = p, p.handlePanic
 	config := i.tunables
@@ -61,7 +62,7 @@ func (i *instance) startProcess() {
 	config.Transport, config.OnFatal, config.Logger = p, p.handleFatalError, i.logger.With("at", i.name)
 	config.Address, config.Host, config.Zone = i.address, i.machine.host, i.machine.zone
 	config.Clock = func() time.Time { return time.Now().Add(i.machine.clockOffset) }
-	config.Shard.Tasks, config.Shard.NewObserver = []shard.Task{p.recordLeadership}, i.newObserver
+	config.Shard.Tasks, config.Shard.NewObserver = []multiraft.Task{p.recordLeadership}, i.newObserver
 	for _, peer := range i.instances {
 		config.JoinAddresses = append(config.JoinAddresses, peer.address)
 	}
@@ -118,7 +119,7 @@ func (p *process) watchSupersession() {
 	}
 }
 
-func (p *process) recordLeadership(_ context.Context, leader *shard.Leader) {
+func (p *process) recordLeadership(_ context.Context, leader *multiraft.Leader) {
 	p.leaders[leader.GetStatus().Descriptor.ID] = leader
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -43,12 +44,12 @@ type observedReplica struct {
 	*instance
 	history *raftHistory
 	// current and previous are the last two observations.
-	current, previous *shard.Observation
+	current, previous *multiraft.Observation
 	// log is never truncated. It begins with the position that the loaded log followed.
-	log []shard.ObservedEntry
+	log []multiraft.ObservedEntry
 }
 
-func (i *instance) newObserver() shard.Observer {
+func (i *instance) newObserver() multiraft.Observer {
 	r := &observedReplica{instance: i}
 	return r.observeStep
 }
@@ -64,11 +65,11 @@ func (s *simulation) getHistory(id shard.ID) *raftHistory {
 	return s.histories[id]
 }
 
-func (r *observedReplica) observeStep(observed *shard.Observation) {
+func (r *observedReplica) observeStep(observed *multiraft.Observation) {
 	r.previous, r.current = r.current, observed
 	if r.previous == nil {
-		r.history, r.log = r.getHistory(observed.Descriptor.ID), []shard.ObservedEntry{{Position: observed.Truncated}}
-		r.previous = &shard.Observation{Commit: observed.Truncated.Index}
+		r.history, r.log = r.getHistory(observed.Descriptor.ID), []multiraft.ObservedEntry{{Position: observed.Truncated}}
+		r.previous = &multiraft.Observation{Commit: observed.Truncated.Index}
 	}
 	r.checkLogMatching()
 	r.checkElectionSafety()
@@ -88,7 +89,7 @@ func (r *observedReplica) reportRaftViolation(invariant, format string, args ...
 }
 
 // getLogAfter returns the entries above index.
-func (r *observedReplica) getLogAfter(index uint64) []shard.ObservedEntry {
+func (r *observedReplica) getLogAfter(index uint64) []multiraft.ObservedEntry {
 	return r.log[min(index+1-r.log[0].Index, uint64(len(r.log))):]
 }
 
@@ -103,7 +104,7 @@ func (r *observedReplica) checkLogMatching() {
 			r.reportRaftViolation("log matching", "two different entries at %+v", appended.Position)
 		}
 		r.history.entries[appended.Position] = logged
-		if !isKnown && appended.Effect == shard.ForcesRecovery {
+		if !isKnown && appended.Effect == multiraft.ForcesRecovery {
 			r.discardLostCommits()
 		}
 	}
@@ -137,7 +138,7 @@ func (r *observedReplica) checkElectionSafety() {
 // checkPendingChanges requires that a log has at most one membership change that is not committed, and a leader's
 // at most one that is not applied. The quorums of configurations that are two changes apart need not overlap.
 func (r *observedReplica) checkPendingChanges() {
-	isChange := func(entry shard.ObservedEntry) bool { return entry.Effect == shard.ChangesMembers }
+	isChange := func(entry multiraft.ObservedEntry) bool { return entry.Effect == multiraft.ChangesMembers }
 	settledIndex := r.current.Commit
 	if r.current.IsLeader {
 		settledIndex = r.current.Applied.Index

@@ -14,6 +14,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -106,7 +108,7 @@ func (s *simulation) checkHistoryUnlessLost() {
 // resizeShard splits, merges or moves a random shard that observer knows of.
 func (s *simulation) resizeShard(observer *instance) {
 	descriptor := choose(observer.getNode().Router.Map().List(choose(shard.Namespace, shard.Namespace, shard.Index))...)
-	s.callLeaders(descriptor.ID, func(ctx context.Context, n *node.Node, leader *shard.Leader) error {
+	s.callLeaders(descriptor.ID, func(ctx context.Context, n *node.Node, leader *multiraft.Leader) error {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		if drawBool(0.3) {
@@ -133,14 +135,14 @@ func (r *recoveryIncident) listSentinelRows(holders []*instance) (rows []sentine
 	for _, i := range r.instances {
 		nodes = append(nodes, i.disk.node)
 	}
-	readLinks := func(reader *shard.Reader) {
+	readLinks := func(reader *fsm.Reader) {
 		const maxLinkCount = 1000
 		links, _ := namespace.ReadLinks(reader, "", maxLinkCount)
 		for _, link := range links {
 			paths[core.Path(link.Key)] = true
 		}
 	}
-	readEntries := func(reader *shard.Reader) {
+	readEntries := func(reader *fsm.Reader) {
 		for fingerprint := range index.ScanEntriesOnNodes(reader, nodes) {
 			fingerprints[fingerprint] = true
 		}

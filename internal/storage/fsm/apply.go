@@ -1,0 +1,76 @@
+package fsm
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
+)
+
+// NewTransaction returns the Transaction for consecutive entries of the replica that has applied and table.
+// applyRangeCommand applies a split, a merge or a forced recovery.
+func NewTransaction(
+	db *pebble.DB, machine *Machine, applied *State, table *WriteBackTable,
+	applyRangeCommand func(*routing.Operation) ([]byte, error),
+) *Transaction {
+	const bufferBytes, stagedCount = 512, 4
+	return &Transaction{
+		machine: machine, applyRangeCommand: applyRangeCommand, verifiesInserts: coverage.IsEnabled,
+		Reader: Reader{
+			source: db, table: table, descriptor: &applied.Descriptor, state: applied, setting: &table.setting,
+			buffer: make([]byte, 0, bufferBytes), staged: make([]rowChange, 0, stagedCount),
+		},
+	}
+}
+
+// ApplyProposal applies the commands of one log entry, and returns their results.
+func (t *Transaction) ApplyProposal(data []byte) []routing.Result {
+	var proposed Proposal
+	t.Decode(data, &proposed)
+	t.time, t.clockLead, t.isSummed = proposed.Time, proposed.ClockLead, proposed.IsSummed
+	t.state.logEpoch(proposed.Epoch)
+	t.state.logVersion(proposed.Version)
+	if proposed.IsOrdered {
+		t.state.OrderingTime = t.OrderingTime()
+	}
+	results := make([]routing.Result, len(proposed.Operations))
+	t.RunBatch(func() {
+		for index := range proposed.Operations {
+			results[index] = t.applyOperation(&proposed.Operations[index])
+			t.publishChanges()
+		}
+	})
+	return results
+}
+
+func (t *Transaction) applyOperation(command *routing.Operation) routing.Result {
+	switch {
+	case command.Code != CodeForce && !t.state.ServesKey(command.Key):
+		return routing.Result{IsMisrouted: true}
+	case command.ID != core.CommandID{}:
+		return t.applyOnce(command)
+	}
+	return t.runCommand(command)
+}
+
+func (t *Transaction) runCommand(command *routing.Operation) routing.Result {
+	t.epoch = command.Epoch
+	var payload []byte
+	var err error
+	switch apply := t.machine.Handlers[command.Code].Apply; {
+	case apply != nil:
+		payload, err = apply(t, command.Key, command.Payload)
+	case ChangesDescriptor(command):
+		payload, err = t.applyRangeCommand(command)
+	default:
+		err = errors.New("unknown command code")
+	}
+	if err != nil && !core.IsClassified(err) {
+		t.RecordError(fmt.Errorf("apply command %d: %w", command.Code, err))
+	}
+	return routing.Result{Payload: payload, Failure: core.NewFailure(err)}
+}

@@ -1,0 +1,43 @@
+package multiraft
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+)
+
+// Delivery performs rows of an Outbox and reports which ones are done.
+type Delivery[Payload any] func(ctx context.Context, rows []fsm.Record[Payload]) (isDone []bool)
+
+// NewOutboxTask returns the Task that passes the rows of outbox to deliver, and removes those that are done.
+func NewOutboxTask[Payload any](outbox fsm.Outbox[Payload], deliver Delivery[Payload]) Task {
+	return func(ctx context.Context, leader *Leader) {
+		backlog := &leader.replica.backlog
+		// The commands that wait on a deposed leader must go to its successor.
+		context.AfterFunc(ctx, backlog.releaseWaiters)
+		var undeliveredCount atomic.Int64
+		var stalledCount int64
+		setStalledCount := func(count int64) {
+			backlog.addStalledRows(count - stalledCount)
+			stalledCount = count
+		}
+		defer setStalledCount(0)
+		Queue[fsm.Record[Payload]]{
+			Table:      outbox.Table,
+			IsHighRate: true,
+			IsReady:    outbox.IsReady,
+			Decode: func(reader *fsm.Reader, row fsm.Row, value []byte) fsm.Record[Payload] {
+				record := fsm.Record[Payload]{Row: row}
+				reader.Decode(value, codec.AsMessage(&record.Value))
+				return record
+			},
+			Process: func(ctx context.Context, rows []fsm.Record[Payload]) {
+				deliveredCount := outbox.AcknowledgeRows(ctx, leader.Router(), rows, deliver(ctx, rows))
+				undeliveredCount.Add(int64(len(rows) - deliveredCount))
+			},
+			FinishPass: func() { setStalledCount(undeliveredCount.Swap(0)) },
+		}.Run(ctx, leader)
+	}
+}

@@ -1,0 +1,40 @@
+package multiraft
+
+import (
+	"context"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+)
+
+// pruneResults is the Task that removes results after Config.ResultRetention or their expiry.
+func pruneResults(ctx context.Context, leader *Leader) {
+	store, kind := leader.replica.store, leader.replica.machine.Kind
+	epochs, retention := store.endpoint.Epochs(), store.config.ResultRetention
+	retainedEpochs := max(uint64(retention/epochs.Interval()), 1)
+	for core.Sleep(ctx, retention/4) {
+		now, err := leader.replica.readEarliestTime(ctx)
+		if err != nil {
+			continue
+		}
+		prune := &fsm.PruneRequest{
+			ResultFloor: max(uint64(epochs.Now()), retainedEpochs) - retainedEpochs,
+			ExpiryFloor: uint64(now / fsm.ExpiryPeriod), KeepsGaps: true,
+		}
+		isNeeded, err := leader.hasPrunableResults(prune)
+		if getFloorLimit := leader.replica.machine.GetFloorLimit; isNeeded && getFloorLimit != nil {
+			prune.ResultFloor = min(prune.ResultFloor, uint64(getFloorLimit(ctx)))
+			isNeeded, err = leader.hasPrunableResults(prune)
+		}
+		if err == nil && isNeeded {
+			_, err = fsm.NewPruneCommand(kind).Call(ctx, store.config.Router,
+				fsm.Header{Key: leader.GetStatus().Descriptor.Start}, prune)
+		}
+		leader.LogFailure(ctx, "prune results", err)
+	}
+}
+
+func (l *Leader) hasPrunableResults(prune *fsm.PruneRequest) (hasMatch bool, err error) {
+	err = l.Read(func(reader *fsm.Reader) { hasMatch = prune.MatchesResults(reader) })
+	return hasMatch, err
+}

@@ -1,0 +1,119 @@
+package multiraft
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+)
+
+const (
+	// queueBatchSize keeps an entry of background commands short enough not to delay a save.
+	queueBatchSize   = 256
+	maxQueueInterval = time.Second
+	// maxConcurrentBatches lets a queue keep up with clients, which have thousands of writes in
+	// flight, although each of its batches takes two or more round trips.
+	maxConcurrentBatches = 16
+	// highRateFactor multiplies the batch size and divides the intervals of a Queue with IsHighRate.
+	highRateFactor = 4
+)
+
+// Queue describes a table whose rows are work for the shard's leader. The work's own commands
+// remove the rows, so its cost follows the changes to the shard and not its size.
+type Queue[Item any] struct {
+	Table fsm.Table
+	// GetDueBound, if not nil, returns the lowest partition whose rows are not yet due.
+	GetDueBound func(ctx context.Context) uint64
+	// IsReady, if not nil, returns false for a row that must wait for a later pass.
+	IsReady func(reader *fsm.Reader, row fsm.Row) bool
+	Decode  func(reader *fsm.Reader, row fsm.Row, value []byte) Item
+	// Process handles a batch. Rows that it leaves in the table come up again in the next pass.
+	Process func(ctx context.Context, items []Item)
+	// IsSerial prevents concurrent calls of Process, for work that paces itself.
+	IsSerial bool
+	// IsHighRate is for a queue that gets a row for each request: it has frequent passes and large batches.
+	IsHighRate bool
+	// FinishPass, if not nil, is called by Run after each pass.
+	FinishPass func()
+}
+
+// Run is a Task. It passes over the due rows at intervals, and sleeps while the table is empty.
+func (q Queue[Item]) Run(ctx context.Context, leader *Leader) {
+	interval := min(leader.replica.store.endpoint.Epochs().Interval(), maxQueueInterval)
+	if q.IsHighRate {
+		interval = min(interval, maxQueueInterval/highRateFactor)
+	}
+	for core.Sleep(ctx, interval) {
+		changed := leader.Changed()
+		isEmpty := q.RunPass(ctx, leader)
+		if q.FinishPass != nil {
+			q.FinishPass()
+		}
+		if isEmpty {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// RunPass processes the due rows once, and reports whether the shard has no rows in the table.
+//
+// It starts with one batch at a time, which delays clients least, and adds one for each
+// maxQueueInterval that the pass has lasted: a long pass means that the queue is falling behind.
+func (q Queue[Item]) RunPass(ctx context.Context, leader *Leader) (isEmpty bool) {
+	dueBound := uint64(math.MaxUint64)
+	if q.GetDueBound != nil {
+		dueBound = q.GetDueBound(ctx)
+	}
+	batchSize, rampInterval := queueBatchSize, maxQueueInterval
+	if q.IsHighRate {
+		batchSize, rampInterval = batchSize*highRateFactor, rampInterval/highRateFactor
+	}
+	start, runningCount, finished := time.Now(), 0, make(chan struct{}, maxConcurrentBatches)
+	waitForBatches := func(remainingCount int) {
+		for ; runningCount > remainingCount; runningCount-- {
+			<-finished
+		}
+	}
+	defer waitForBatches(0)
+	isEmpty = true
+	for next, hasNext := (fsm.Row{Table: q.Table}), true; hasNext && ctx.Err() == nil; {
+		var items []Item
+		hasNext = false
+		err := leader.Read(func(reader *fsm.Reader) {
+			for row, value := range reader.Scan(next) {
+				isEmpty = false
+				if row.Partition >= dueBound {
+					return
+				}
+				if len(items) == batchSize {
+					next, hasNext = row, true
+					return
+				}
+				if q.IsReady == nil || q.IsReady(reader, row) {
+					items = append(items, q.Decode(reader, row, value))
+				}
+			}
+		})
+		if err != nil {
+			leader.LogFailure(ctx, "read queue", err)
+			return false
+		}
+		if len(items) > 0 {
+			runningCount++
+			go func() {
+				q.Process(ctx, items)
+				finished <- struct{}{}
+			}()
+		}
+		if q.IsSerial {
+			waitForBatches(0)
+		}
+		waitForBatches(min(int(time.Since(start)/rampInterval), maxConcurrentBatches-1))
+	}
+	return isEmpty
+}
