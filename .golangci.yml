@@ -65,10 +65,14 @@ linters:
           deny:
             - pkg: github.com/wutong-build/dedupvol/internal
               desc: move the importing package into a layer first
+        tree:
+          files: ["**/internal/core/tree/*.go", "!$test"]
+          list-mode: strict
+          allow: [$gostd]
         client:
           files: ["**/client/*.go", "!$test"]
           list-mode: lax
-          allow: [github.com/wutong-build/dedupvol/internal/api/wire]
+          allow: [github.com/wutong-build/dedupvol/internal/api/wire, github.com/wutong-build/dedupvol/internal/core/tree]
           deny:
             - pkg: github.com/wutong-build/dedupvol/internal
               desc: programs that use the client must not link the server
