@@ -96,7 +96,7 @@ func (p *Placer) newSelector(
 			for _, node := range active {
 				holders = append(holders, p.GetMember(node))
 			}
-			node, ok = p.chooseNode(getSize(holders), holders, slices.Concat(tried, excluded))
+			node, ok = p.chooseNode(getSize(holders), holders, len(keep) == 0, slices.Concat(tried, excluded))
 		}
 		if ok {
 			tried = append(tried, node)
@@ -132,10 +132,19 @@ func (p *Placer) listPreferredNodes(size core.BlobSize) []core.NodeID {
 }
 
 // chooseNode takes the better of two random healthy nodes from the copyset of holders[0]. That choice
-// selects a placement group, which determines the further replicas.
-func (p *Placer) chooseNode(size core.BlobSize, holders []core.Member, tried []core.NodeID) (core.NodeID, bool) {
+// selects a placement group, which determines the further replicas. The content of a new upload ends on any two of
+// holders and the result, so with isUpload each of them should have a zone of its own.
+func (p *Placer) chooseNode(
+	size core.BlobSize, holders []core.Member, isUpload bool, tried []core.NodeID,
+) (core.NodeID, bool) {
+	sharesZone := func(member core.Member) bool {
+		return isUpload && slices.ContainsFunc(holders, func(holder core.Member) bool { return holder.Zone == member.Zone })
+	}
+	isCrowding := func(member core.Member) bool {
+		return sharesZone(member) && p.getGroups().topology.HasSeveralZones()
+	}
 	if len(holders) > 1 {
-		if node, ok := p.chooseFurtherReplica(size, holders, tried); ok {
+		if node, ok := p.chooseFurtherReplica(size, holders, tried); ok && !isCrowding(p.GetMember(node)) {
 			return node, true
 		}
 	}
@@ -150,7 +159,8 @@ func (p *Placer) chooseNode(size core.BlobSize, holders []core.Member, tried []c
 	var choices []*core.Member
 	copyset := p.getCopyset(anchor)
 	for count := 0; count < maxSampleCount && len(choices) < 2 && len(copyset) > 0; count++ {
-		if member := copyset[rand.IntN(len(copyset))]; isAllowed(member) && p.getPenalty(member, size) == 0 {
+		member := copyset[rand.IntN(len(copyset))]
+		if isAllowed(member) && !isCrowding(*member) && p.getPenalty(member, size) == 0 {
 			choices = append(choices, member)
 		}
 	}
@@ -169,7 +179,7 @@ func (p *Placer) chooseNode(size core.BlobSize, holders []core.Member, tried []c
 		return 0, false
 	}
 	getCost := func(member *core.Member) int {
-		return 2*p.getPenalty(member, size) + countTrue(member.Zone == anchor.Zone)
+		return 3*p.getPenalty(member, size) + countTrue(member.Zone == anchor.Zone, sharesZone(*member))
 	}
 	return slices.MinFunc(choices, func(a, b *core.Member) int { return getCost(a) - getCost(b) }).ID, true
 }

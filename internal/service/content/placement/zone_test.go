@@ -8,6 +8,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/platform/peerhealth"
 )
 
 func TestNearlyFullClusterKeepsTheLimitOfItsZones(t *testing.T) {
@@ -32,4 +33,27 @@ func TestCoarseRecordsHideNoMisplacedContentInAHealthyCluster(t *testing.T) {
 	})
 	content := core.Content{Size: 1, Replicas: []core.Location{{Node: 1}, {Node: 2}}}
 	require.Equal(t, redundancy.Misplaced, redundancy.NewTopology(c.Members, 1).AssessPlacement(content))
+}
+
+func TestAnyTwoAttemptsOfAnUploadAreInDifferentZones(t *testing.T) {
+	for _, zoneCount := range []int{2, 4, 25} {
+		_, c := newTestPlacement(100, func(index int, member *core.Member) { member.Zone = fmt.Sprint(index % zoneCount) })
+		for _, self := range c.Members {
+			p := New(self.ID, c, peerhealth.NewTracker(self.ID, c, isNeverSilent))
+			selectNode := p.NewUploadSelector(oneByte)
+			var active []core.NodeID
+			var zones []string
+			for range 4 {
+				node, ok := selectNode(active)
+				require.True(t, ok)
+				// Without a further zone, the best choice is one that differs from that of the first to succeed.
+				occupied := zones
+				if len(zones) >= zoneCount {
+					occupied = zones[:1]
+				}
+				require.NotContains(t, occupied, p.GetMember(node).Zone)
+				active, zones = append(active, node), append(zones, p.GetMember(node).Zone)
+			}
+		}
+	}
 }
