@@ -17,7 +17,7 @@ func TestSplittingShardsAreNotReportedAsUnavailable(t *testing.T) {
 		config.Balance.SplitRows, config.Balance.CheckInterval = 4, 20*time.Millisecond
 	}
 	runWithCluster(t, 3, func(t *testing.T, f *fixture) {
-		f.Network.SetFaults(rpctest.Faults{MinDelay: 3 * time.Millisecond, MaxDelay: 3 * time.Millisecond})
+		f.Network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond, MaxDelay: 15 * time.Millisecond})
 		saved := make(chan struct{})
 		go func() {
 			defer close(saved)
@@ -26,10 +26,12 @@ func TestSplittingShardsAreNotReportedAsUnavailable(t *testing.T) {
 			}
 		}()
 		defer func() { <-saved }()
-		for start := time.Now(); time.Since(start) < 2*time.Second; time.Sleep(20 * time.Millisecond) {
+		for start := time.Now(); time.Since(start) < 3*time.Second; time.Sleep(20 * time.Millisecond) {
 			problems := f.fetchProblems()
+			require.Equal(t, 1, f.fetchRedundancy().ToleratedHostFailures)
 			for _, running := range f.Nodes {
 				if status := f.newHandler(running).GetHeartbeatStatus(); status != nil {
+					require.Equal(t, 1, status.ToleratedHostFailures)
 					for _, problem := range status.Problems {
 						problems[problem.Code] = problem
 					}

@@ -47,6 +47,7 @@ func (h *Handler) buildProbedStatus(
 	ctx context.Context, survey *control.Survey, probes leaderProbes,
 ) (built *statusBuilder, hasNewLeader bool) {
 	built = h.newStatusBuilder(survey)
+	h.recheckShards(ctx, built)
 	hasNewLeader = h.probeLeaders(ctx, slices.DeleteFunc(slices.Clone(built.descriptors), built.hasLeader), probes)
 	built.completeStatus(survey, probes)
 	return built, hasNewLeader
@@ -208,14 +209,18 @@ func (b *statusBuilder) addReport(report *control.Report, shards *routing.Map) {
 	b.RepairCopiedBytes += usage.RepairCopiedBytes
 	b.ReclamationSuspended = b.ReclamationSuspended || report.IsReclaimSuspended
 	for _, replica := range report.Replicas {
-		if replica.Descriptor != nil {
-			shards.Update(*replica.Descriptor)
-		}
-		if b.replicas[replica.Shard] == nil {
-			b.replicas[replica.Shard] = map[core.NodeID]control.ReplicaReport{}
-		}
-		b.replicas[replica.Shard][report.Node] = replica
+		b.addReplicaReport(report.Node, replica, shards)
 	}
+}
+
+func (b *statusBuilder) addReplicaReport(node core.NodeID, replica control.ReplicaReport, shards *shard.Map) {
+	if replica.Descriptor != nil {
+		shards.Update(*replica.Descriptor)
+	}
+	if b.replicas[replica.Shard] == nil {
+		b.replicas[replica.Shard] = map[core.NodeID]control.ReplicaReport{}
+	}
+	b.replicas[replica.Shard][node] = replica
 }
 
 func (b *statusBuilder) addConditions(host string, usage *control.Usage) {
@@ -304,8 +309,8 @@ func (b *statusBuilder) addShard(descriptor shard.Descriptor, hasAnswered bool) 
 	b.Shards = append(b.Shards, described)
 }
 
-// GetHeartbeatStatus returns the status as of the last heartbeats, and calls only the shards that lack a leader in
-// them. It returns nil unless this node leads the control shard.
+// GetHeartbeatStatus returns the status as of the last heartbeats, and calls only the shards that lack a leader or
+// a voter in them. It returns nil unless this node leads the control shard.
 func (h *Handler) GetHeartbeatStatus() *schema.Status {
 	survey := h.config.Control.GetHeartbeatSurvey()
 	if survey == nil {

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -81,6 +82,17 @@ func (s *Service) CollectSurvey(ctx context.Context) *Survey {
 		}
 	}
 	return s.pollMembers(ctx)
+}
+
+// FetchReports returns new reports of those of nodes that answer before ctx ends.
+func (s *Service) FetchReports(ctx context.Context, nodes []core.NodeID) []*Report {
+	reports := make([]*Report, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() { reports[index], _ = reportMethod.Call(ctx, s.endpoint, node, &codec.Empty{}) })
+	}
+	calls.Wait()
+	return slices.DeleteFunc(reports, func(report *Report) bool { return report == nil })
 }
 
 // GetHeartbeatSurvey returns the reports of the last heartbeats without any call, or nil if this
