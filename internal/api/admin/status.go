@@ -213,7 +213,7 @@ func (b *statusBuilder) addReport(report *control.Report, shards *routing.Map) {
 	}
 }
 
-func (b *statusBuilder) addReplicaReport(node core.NodeID, replica control.ReplicaReport, shards *shard.Map) {
+func (b *statusBuilder) addReplicaReport(node core.NodeID, replica control.ReplicaReport, shards *routing.Map) {
 	if replica.Descriptor != nil {
 		shards.Update(*replica.Descriptor)
 	}

@@ -58,6 +58,7 @@ func NewTask(mirror *control.Mirror, service *control.Service, thresholds Thresh
 		}
 		t.startMeasurement()
 		descriptor := leader.GetStatus().Descriptor
+		t.resizer.SplitRows = computeSplitRows(&descriptor, thresholds.SplitRows)
 		t.resizer.isBusy = mirror.GetDirectoryEntry(descriptor.Kind, descriptor.Start).IsBusy
 		// Publication has its own goroutine, because it blocks while control has no quorum.
 		var publisher sync.WaitGroup

@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -8,14 +9,16 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/ring"
 )
 
-// See journal/placement-groups.md for these values.
+// See journal/placement-groups.md and journal/needless-moves.md for these values.
 const (
 	// minGroupedHostCount is the cluster size from which voters are confined to placement groups. Below
 	// it, three simultaneous failures are rare, and an exact balance of the few shards is worth more.
 	minGroupedHostCount = 128
 	voterRingCount      = 1
-	// groupChoiceCount is the number of groups among which a shard takes the least loaded.
+	// groupChoiceCount is the number of groups among which a shard chooses its destination.
 	groupChoiceCount = 16
+	// maxLoadPercent is the replica count of a node, relative to the mean, above which its shards relocate.
+	maxLoadPercent = 125
 )
 
 // newVoterRings returns nil below minGroupedHostCount active hosts.
@@ -27,28 +30,88 @@ func newVoterRings(members []core.Member) *ring.Set {
 	return ring.NewSet(members, voterRingCount)
 }
 
-// chooseGroup returns one of the groups that the shard's ID determines: the one with most of voters,
-// and then the least loaded. Each move toward it adds to its lead, so the choice needs no memory.
-func (p *planInput) chooseGroup(voters []core.Member, size int) []*core.Member {
-	if p.rings == nil {
+// fillGroup adds one node at a time, so that no zone gets a further voter while another has fewer.
+func (p *planInput) fillGroup(start ring.Start, size int) (group []*core.Member) {
+	for count := 1; count <= size; count++ {
+		group = p.rings.FillGroup(start, group,
+			ring.Constraints{Size: count, MaxPerZone: 1, GetEligibility: getVoterEligibility})
+	}
+	return group
+}
+
+// chooseGroup returns the group of the destination, or else the one with most of replicas. Each move toward that adds to
+// its lead, so a new leader completes a relocation that is past its middle, and reverts any other.
+func (p *planInput) chooseGroup(replicas []core.Member, size int) []*core.Member {
+	if p.rings == nil || len(replicas) == 0 {
 		return nil
 	}
-	constraints := ring.Constraints{Size: size, MaxPerZone: 1, GetEligibility: getVoterEligibility}
-	random := rand.New(rand.NewPCG(uint64(p.descriptor.ID), 0))
-	groups := make([][]*core.Member, groupChoiceCount)
-	for index := range groups {
-		start := ring.Start{Ring: random.IntN(voterRingCount), Position: random.Uint64()}
-		groups[index] = p.rings.FillGroup(start, nil, constraints)
+	if p.destination != nil {
+		return p.fillGroup(*p.destination, size)
 	}
-	getRank := func(group []*core.Member) []int {
-		var missingCount, load int
-		for _, member := range group {
-			missingCount += toInt(countSameHost(voters, *member) == 0)
-			load = max(load, p.replicaCounts[member.ID])
+	var groups [][]*core.Member
+	for _, replica := range replicas {
+		groups = append(groups, p.fillGroup(ring.GetStart(0, replica.ID), size))
+	}
+	countMissing := func(group []*core.Member) int {
+		return countFunc(group, func(member *core.Member) bool { return countSameHost(replicas, *member) == 0 })
+	}
+	return slices.MinFunc(groups, func(a, b []*core.Member) int {
+		return cmp.Or(cmp.Compare(countMissing(a), countMissing(b)), cmp.Compare(a[0].ID, b[0].ID))
+	})
+}
+
+// chooseDestination returns a group to which all voters should move, or nil. That needs a voter above maxLoadPercent,
+// and a group whose load, even with this shard, is at most that of voters without it. The load is the sum of the
+// squared counts, so that one full node outweighs light neighbors. The sum of their cubes falls, so relocations end.
+func (p *planInput) chooseDestination(voters []core.Member) *ring.Start {
+	var originLoad, maxCount int
+	for _, voter := range voters {
+		count := p.competingCounts[voter.ID] - p.movingCounts[voter.ID]
+		originLoad, maxCount = originLoad+count*count, max(maxCount, count)
+	}
+	competingSum, nodeCount := p.sumCounts(p.competingCounts)
+	if 100*maxCount*nodeCount <= maxLoadPercent*competingSum {
+		return nil
+	}
+	random := rand.New(rand.NewPCG(uint64(p.descriptor.ID), p.descriptor.Generation))
+	var destination *ring.Start
+	var bestRank []int
+	for range groupChoiceCount {
+		start := ring.Start{Position: random.Uint64()}
+		var competingLoad, load int
+		isUsable := true
+		for _, member := range p.fillGroup(start, len(voters)) {
+			count := p.competingCounts[member.ID] + 1
+			competingLoad, load = competingLoad+count*count, load+p.replicaCounts[member.ID]
+			isUsable = isUsable && member.AcceptsReplicas() && !isFull(*member) && member.ID != p.avoided
 		}
-		return []int{missingCount, load}
+		groupRank := []int{competingLoad, load}
+		isBest := destination == nil || slices.Compare(groupRank, bestRank) < 0
+		if isBest && isUsable && competingLoad <= originLoad {
+			destination, bestRank = &start, groupRank
+		}
 	}
-	return slices.MinFunc(groups, func(a, b []*core.Member) int { return slices.Compare(getRank(a), getRank(b)) })
+	return destination
+}
+
+// sumCounts covers the nodes that accept replicas.
+func (p *planInput) sumCounts(counts map[core.NodeID]int) (sum, nodeCount int) {
+	for _, member := range p.members {
+		if member.AcceptsReplicas() {
+			sum, nodeCount = sum+counts[member.ID], nodeCount+1
+		}
+	}
+	return sum, nodeCount
+}
+
+// planRelocation begins to move voters, which are a complete group, if a node of that group is overloaded.
+func (p *planInput) planRelocation(voters []core.Member) (action, bool) {
+	if p.destination = p.chooseDestination(voters); p.destination == nil {
+		return action{}, false
+	}
+	p.group = p.fillGroup(*p.destination, len(voters))
+	candidate, hasCandidate := p.chooseCandidate(voters, voters)
+	return action{operation: addLearner, node: candidate.ID, isOptional: true}, hasCandidate && p.isInGroup(candidate)
 }
 
 // getVoterEligibility keeps a suspect node in its groups, so that a reboot moves nothing.

@@ -17,11 +17,12 @@ import (
 // splitShards grows a cluster from one shard to shardCount by splits, and balances each new shard.
 func splitShards(t testing.TB, hostCount, zoneCount, shardCount int, isGrouped bool) []*planInput {
 	random := rand.New(rand.NewPCG(1, 0))
-	first := newPlanInput(shard.Descriptor{ID: 1, Kind: shard.Index, Replicas: []shard.Replica{{Node: 1}}})
+	first := newPlanInput(shard.Descriptor{ID: 1, Kind: shard.Index, Replicas: []shard.Replica{{ID: 1, Node: 1}}})
 	for id := core.NodeID(1); int(id) <= hostCount; id++ {
 		first.members[id] = core.Member{ID: id, Host: id.String(), Zone: fmt.Sprint(int(id) % zoneCount)}
 		first.isCurrent[id], first.replicaCounts[id] = true, 0
 	}
+	first.competingCounts = first.replicaCounts
 	if isGrouped {
 		first.rings = newVoterRings(slices.Collect(maps.Values(first.members)))
 	}
@@ -29,9 +30,7 @@ func splitShards(t testing.TB, hostCount, zoneCount, shardCount int, isGrouped b
 	first.applyAllActions(t)
 	shards := []*planInput{first}
 	for len(shards) < shardCount {
-		child := new(*shards[random.IntN(len(shards))])
-		child.descriptor.ID = shard.ID(random.Uint64())
-		child.addToCounts(1)
+		child := shards[random.IntN(len(shards))].splitShard(random)
 		child.applyAllActions(t)
 		shards = append(shards, child)
 	}
@@ -59,6 +58,7 @@ func TestVotersStayInGroupsThroughAFailure(t *testing.T) {
 	for _, p := range shards {
 		p.rings = newVoterRings(slices.Collect(maps.Values(p.members)))
 		survivors := slices.DeleteFunc(p.listNodes(), func(node core.NodeID) bool { return node == dead.ID })
+		p.competingCounts = nil // no relocation
 		p.applyAllActions(t)
 		require.Subset(t, p.listNodes(), survivors)
 		zoneCounts := map[string]int{}
@@ -78,6 +78,7 @@ func BenchmarkVoterGroups(b *testing.B) {
 		for _, isGrouped := range []bool{false, true} {
 			b.Run(fmt.Sprintf("hosts=%d/grouped=%t", size.hostCount, isGrouped), func(b *testing.B) {
 				shards := splitShards(b, size.hostCount, 1, size.shardCount, isGrouped)
+				settleShards(b, shards, func(*planInput) {})
 				model := durability.NewModel(size.hostCount, 2)
 				for _, p := range shards {
 					model.AddGroup(p.listNodes())

@@ -51,11 +51,16 @@ type planInput struct {
 	// replicaCounts and leaderCounts cover the other shards.
 	replicaCounts map[core.NodeID]int
 	leaderCounts  map[core.NodeID]int
+	// competingCounts is replicaCounts, for a busy shard only that of the busy ones. movingCounts is the part of it
+	// whose shards have a learner. Both are set only with rings.
+	competingCounts, movingCounts map[core.NodeID]int
 	// meanCounts holds the mean of replicaCounts in each zone, rounded down. planAction sets it.
 	meanCounts map[string]int
 	// mayRebalance is false while those counts may be out of date.
 	mayRebalance   bool
 	isLearnerStuck bool
+	// hasNewLag means that all voters were current less than maxLagWait ago.
+	hasNewLag bool
 	// avoided is the node of the last stuck learner.
 	avoided           core.NodeID
 	largeClusterHosts int
@@ -63,6 +68,8 @@ type planInput struct {
 	rings *ring.Set
 	// group holds the nodes that the voters move to, or is empty without rings. planAction sets it.
 	group []*core.Member
+	// destination is the group of a relocation that this leader has begun, or nil. planAction updates it.
+	destination *ring.Start
 }
 
 // planAction returns the next step. A voter is replaced by adding a learner, promoting it and then
@@ -88,13 +95,13 @@ func (p *planInput) planAction() action {
 	if p.descriptor.IsJoint() {
 		return p.planDeparture(voters, p.descriptor.GetOutgoingVoter().Node)
 	}
-	if len(learners) > 0 {
-		return p.planLearner(learners[0], voters)
-	}
-	p.meanCounts = p.computeMeanCounts()
 	target := p.computeVoterTarget(len(voters))
 	kept := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.NeedsReplacement() })
-	p.group = p.chooseGroup(kept, target)
+	p.group = p.chooseGroup(slices.Concat(kept, learners), target)
+	if len(learners) > 0 {
+		return p.planLearner(learners[0], voters, target)
+	}
+	p.meanCounts = p.computeMeanCounts()
 	candidate, hasCandidate := p.chooseCandidate(kept, voters)
 	switch isShort := countHosts(kept) < target; {
 	case isShort && hasCandidate:
@@ -102,7 +109,10 @@ func (p *planInput) planAction() action {
 	case isShort:
 		return action{}
 	case len(voters) > target:
-		return p.planRemoval(voters, p.chooseWorstVoter(voters).ID)
+		if worst := p.chooseWorstVoter(voters); !p.mayCatchUp(worst) {
+			return p.planRemoval(voters, worst.ID)
+		}
+		return action{operation: wait}
 	case !p.mayRebalance || slices.ContainsFunc(voters, func(voter core.Member) bool {
 		return !voter.AcceptsReplicas()
 	}):
@@ -110,15 +120,20 @@ func (p *planInput) planAction() action {
 	case countFunc(voters, p.isAvailable) < len(voters):
 		return action{operation: wait}
 	case hasCandidate && p.isImprovement(voters, candidate):
-		return action{operation: addLearner, node: candidate.ID, isOptional: true}
+		return action{operation: addLearner, node: candidate.ID, isOptional: p.destination == nil}
+	case p.rings != nil && countFunc(voters, p.isInGroup) == len(voters):
+		if next, isPlanned := p.planRelocation(voters); isPlanned {
+			return next
+		}
 	}
+	p.destination = nil
 	if canHandOver && p.descriptor.Kind != shard.Control && p.leaderCounts[successor] < p.leaderCounts[p.leader] {
 		return action{operation: transferLeadership, node: successor, isOptional: true}
 	}
 	return action{}
 }
 
-func (p *planInput) planLearner(learner core.Member, voters []core.Member) action {
+func (p *planInput) planLearner(learner core.Member, voters []core.Member, target int) action {
 	switch {
 	case p.isCurrent[learner.ID] && learner.Role == core.Active:
 		// A promotion may enlarge the quorum, so a voter that is gone leaves first. A dead one may return, and stays.
@@ -137,11 +152,32 @@ func (p *planInput) planLearner(learner core.Member, voters []core.Member) actio
 				break
 			}
 		}
+		if next.operation == promoteLearner && len(voters) >= target {
+			return p.planReplacement(learner, voters)
+		}
 		return next
 	case p.isLearnerStuck || !learner.AcceptsReplicas():
 		return action{operation: removeReplica, node: learner.ID}
 	}
 	return action{operation: wait}
+}
+
+// planReplacement swaps a voter that moves within one of several zones. After a promotion, the loss of that zone would
+// take a further vote, and a new leader might remove a voter of another zone.
+func (p *planInput) planReplacement(learner core.Member, voters []core.Member) action {
+	switch displaced := p.chooseWorstVoter(append(slices.Clone(voters), learner)); {
+	case p.mayCatchUp(displaced):
+		return action{operation: wait}
+	case displaced.ID != learner.ID && displaced.Zone == learner.Zone && countSameZone(voters, learner) < len(voters):
+		coverage.Mark("voter moved within a zone")
+		return action{operation: swapVoter, node: displaced.ID}
+	}
+	return action{operation: promoteLearner, node: learner.ID}
+}
+
+// mayCatchUp reports whether voter has lagged only briefly. Its removal would then undo a move, or crowd a zone.
+func (p *planInput) mayCatchUp(voter core.Member) bool {
+	return p.hasNewLag && !p.isCurrent[voter.ID] && voter.AcceptsReplicas()
 }
 
 // hasQuorumWithout reports whether a majority of the voters other than excluded keeps up with the log.
@@ -227,13 +263,14 @@ func (p *planInput) chooseCandidate(kept, voters []core.Member) (core.Member, bo
 	})), true
 }
 
+// chooseWorstVoter keeps the leader of a relocation to the end, because only it knows the destination.
 func (p *planInput) chooseWorstVoter(voters []core.Member) core.Member {
 	return slices.MaxFunc(voters, p.compareBy(func(voter core.Member) rank {
 		_, isReplica := p.descriptor.FindReplica(voter.ID)
 		return rank{
 			toInt(voter.NeedsReplacement()), countSameHost(voters, voter), toInt(isReplica && !p.isAvailable(voter)),
 			toInt(voter.Space.IsReserveLow), toInt(!p.isInGroup(voter)), countSameZone(voters, voter),
-			p.replicaCounts[voter.ID],
+			toInt(p.destination != nil && voter.ID != p.leader), p.replicaCounts[voter.ID],
 		}
 	}))
 }
@@ -276,8 +313,9 @@ func (p *planInput) chooseSuccessor(voters []core.Member) (core.NodeID, bool) {
 }
 
 // computeMoveWindow returns the period over which the shards that plan a move like next spread it,
-// so that they seldom act on the same counts. Only those on the same nodes compete for a leadership.
-// All compete for the nodes with the lowest load, each in proportion to the excess of its own nodes.
+// so that they seldom act on the same counts. Only those on the same nodes compete for a leadership,
+// or to relocate. Otherwise all compete for the nodes with the lowest load, each in proportion to the excess of
+// its own nodes.
 func (p *planInput) computeMoveWindow(next action, shardCount int) time.Duration {
 	targetLoad := p.getLoad(p.members[next.node])
 	getExcess := func(member core.Member) int { return max(p.getLoad(member)-targetLoad, 0) }
@@ -287,7 +325,7 @@ func (p *planInput) computeMoveWindow(next action, shardCount int) time.Duration
 		ownExcess += getExcess(p.members[replica.Node])
 	}
 	window := moveSpacing * time.Duration(min(neighborCount, shardCount)+1)
-	if next.operation == transferLeadership {
+	if next.operation == transferLeadership || p.destination != nil {
 		return window
 	}
 	for _, member := range p.members {
@@ -310,7 +348,7 @@ func (p *planInput) isAvailable(member core.Member) bool {
 }
 
 // rank holds sort keys, the most significant first.
-type rank [7]int
+type rank [8]int
 
 // compareBy breaks ties by a hash of the shard and the node, so that all leaders of one shard agree
 // and different shards choose differently.

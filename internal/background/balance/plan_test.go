@@ -137,7 +137,7 @@ func TestPlansConverge(t *testing.T) {
 		for range shardCount {
 			p := new(*cluster)
 			p.descriptor = shard.Descriptor{
-				ID: shard.ID(random.Uint64()), Kind: shard.Index, Replicas: []shard.Replica{{Node: 1}},
+				ID: shard.ID(random.Uint64()), Kind: shard.Index, Replicas: []shard.Replica{{ID: 1, Node: 1}},
 			}
 			p.addToCounts(1)
 			shards = append(shards, p)
@@ -184,6 +184,7 @@ func (p *planInput) applyNextAction() bool {
 			{ID: shard.ReplicaID(next.node), Node: next.node, IsLearner: next.operation == addLearner},
 		})
 	case swapVoter:
+		p.descriptor.Replicas = slices.Clone(p.descriptor.Replicas)
 		for index, replica := range p.descriptor.Replicas {
 			if replica.IsLearner {
 				p.descriptor.Outgoing, p.descriptor.Incoming = shard.ReplicaID(next.node), replica.ID
@@ -191,9 +192,10 @@ func (p *planInput) applyNextAction() bool {
 			p.descriptor.Replicas[index].IsLearner = replica.Node == next.node
 		}
 	case removeReplica:
+		p.descriptor.Generation++
 		p.descriptor.Replicas, p.descriptor.Outgoing, p.descriptor.Incoming = others, 0, 0
 	case transferLeadership:
-		p.leader = next.node
+		p.leader, p.destination = next.node, nil
 	}
 	return next.operation != none
 }

@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -27,6 +28,14 @@ func ListInitialSplitKeys() map[shard.Kind][]shard.Key {
 		keys = append(keys, shard.Key(boundary[:]))
 	}
 	return map[shard.Kind][]shard.Key{shard.Index: keys}
+}
+
+// computeSplitRows lowers splitRows by up to a quarter for an index shard. Those all grow alike, and would split together.
+func computeSplitRows(descriptor *shard.Descriptor, splitRows int64) int64 {
+	if descriptor.Kind != shard.Index {
+		return splitRows
+	}
+	return splitRows - rand.New(rand.NewPCG(uint64(descriptor.ID), 0)).Int64N(splitRows/4+1)
 }
 
 // measurement describes a shard at the end of one check interval.
@@ -65,7 +74,9 @@ type resizePlanner struct {
 func (p *resizePlanner) planResize(m measurement) resize {
 	rate := p.computeRate(m)
 	keys, previous, splitRate := m.load.RecentKeys, p.candidate, p.computeSplitRate(m)
-	p.operationCount, p.isBusy, p.candidate = m.load.OperationCount, rate >= splitRate/4, ""
+	// Each change of isBusy can move the shard, so it takes half the rate to end.
+	p.isBusy = rate >= splitRate/4 || p.isBusy && rate >= splitRate/8
+	p.operationCount, p.candidate = m.load.OperationCount, ""
 	if rate >= splitRate && len(keys) > 0 {
 		p.candidate = keys[len(keys)/2]
 	}

@@ -22,6 +22,8 @@ type mirrorSummary struct {
 
 	shardCounts, busyCounts map[shard.Kind]int
 	replicaCounts           map[core.NodeID]int
+	// competingCounts and movingCounts have the fields of planInput, for each value of IsBusy.
+	competingCounts, movingCounts map[bool]map[core.NodeID]int
 	// leaderCounts is indexed by IsBusy. Busy shards spread among themselves, so that idle ones cannot
 	// crowd them onto one node.
 	leaderCounts map[bool]map[core.NodeID]int
@@ -52,7 +54,9 @@ func newMirrorSummary(members []core.Member, directory []control.DirectoryEntry)
 		replicaCounts: make(map[core.NodeID]int, len(members)),
 		shardCounts:   map[shard.Kind]int{}, busyCounts: map[shard.Kind]int{},
 		leaderCounts: map[bool]map[core.NodeID]int{false: {}, true: {}},
+		movingCounts: map[bool]map[core.NodeID]int{false: {}, true: {}},
 	}
+	s.competingCounts = map[bool]map[core.NodeID]int{false: s.replicaCounts, true: {}}
 	s.rings = newVoterRings(members)
 	for _, member := range members {
 		s.members[member.ID] = member
@@ -63,6 +67,13 @@ func newMirrorSummary(members []core.Member, directory []control.DirectoryEntry)
 		s.shardCounts[entry.Descriptor.Kind]++
 		s.busyCounts[entry.Descriptor.Kind] += toInt(entry.IsBusy)
 		addEntry(s.replicaCounts, s.leaderCounts[entry.IsBusy], entry, 1)
+		if entry.IsBusy {
+			addReplicas(s.competingCounts[true], entry, 1)
+		}
+		if entry.Descriptor.CountVoters() < len(entry.Descriptor.Replicas) {
+			addReplicas(s.movingCounts[false], entry, 1)
+			addReplicas(s.movingCounts[true], entry, toInt(entry.IsBusy))
+		}
 	}
 	return s
 }
@@ -75,10 +86,22 @@ func (s *mirrorSummary) countOtherShards(id shard.ID) (replicaCounts, leaderCoun
 	return replicaCounts, leaderCounts
 }
 
-func addEntry(replicaCounts, leaderCounts map[core.NodeID]int, entry *control.DirectoryEntry, delta int) {
+// countCompetingShards is countOtherShards for the choice of a group. Only a shard without a learner makes that.
+func (s *mirrorSummary) countCompetingShards(id shard.ID) (competingCounts, movingCounts map[core.NodeID]int) {
+	own := cmp.Or(s.entries[id], &control.DirectoryEntry{})
+	competingCounts = maps.Clone(s.competingCounts[own.IsBusy])
+	addReplicas(competingCounts, own, -1)
+	return competingCounts, s.movingCounts[own.IsBusy]
+}
+
+func addReplicas(counts map[core.NodeID]int, entry *control.DirectoryEntry, delta int) {
 	for _, replica := range entry.Descriptor.Replicas {
-		replicaCounts[replica.Node] += delta
+		counts[replica.Node] += delta
 	}
+}
+
+func addEntry(replicaCounts, leaderCounts map[core.NodeID]int, entry *control.DirectoryEntry, delta int) {
+	addReplicas(replicaCounts, entry, delta)
 	if entry.Descriptor.Kind != shard.Control {
 		leaderCounts[entry.Leader] += delta
 	}

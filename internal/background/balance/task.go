@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/ring"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -20,6 +21,8 @@ const (
 	transferTimeout = 2 * time.Second
 	// overloadCheckInterval replaces Thresholds.CheckInterval before a slow leader hands over.
 	overloadCheckInterval = 500 * time.Millisecond
+	// maxLagWait is how long a move waits for a lagging voter before it removes that one instead.
+	maxLagWait = 10 * time.Second
 )
 
 // task balances one shard for one leadership term.
@@ -47,6 +50,10 @@ type task struct {
 	// avoided is the node of the last stuck learner, until avoidedUntil.
 	avoided      core.NodeID
 	avoidedUntil time.Time
+	// destination is planInput.destination.
+	destination *ring.Start
+	// lagStart is zero if all voters were current at the last step.
+	lagStart time.Time
 }
 
 // planVersion identifies everything whose change can give a balanced shard something to do.
@@ -92,6 +99,9 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 		return pollDelay
 	}
 	next := current.planAction()
+	if current.destination != t.destination {
+		t.destination = nil // A new one counts only from its first step.
+	}
 	moveDelay := t.computeMoveDelay(current, next, len(summary.entries))
 	switch {
 	case next.operation == wait, next.operation == none && !current.mayRebalance:
@@ -104,7 +114,7 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 	case moveDelay > 0:
 		return min(moveDelay, untilCheck)
 	}
-	t.pendingMove = action{}
+	t.pendingMove, t.destination = action{}, current.destination
 	if next.operation == transferLeadership && current.members[current.leader].IsSlow {
 		t.leader.LogFailure(ctx, "split before a handover", t.splitIfOverloaded(ctx))
 	}
@@ -151,7 +161,7 @@ func (t *task) buildPlanInput(ctx context.Context, summary *mirrorSummary) (*pla
 	})
 	observed := &planInput{
 		descriptor: descriptor, leader: status.Leader, largeClusterHosts: t.LargeClusterHosts,
-		members: summary.members, rings: summary.rings, isCurrent: map[core.NodeID]bool{},
+		members: summary.members, rings: summary.rings, destination: t.destination, isCurrent: map[core.NodeID]bool{},
 		mayRebalance: isPublished && !status.IsFrozen,
 		isLearnerStuck: descriptor.CountVoters() < len(descriptor.Replicas) &&
 			time.Since(t.changedAt) > t.LearnerTimeout,
@@ -160,10 +170,20 @@ func (t *task) buildPlanInput(ctx context.Context, summary *mirrorSummary) (*pla
 		observed.avoided = t.avoided
 	}
 	observed.replicaCounts, observed.leaderCounts = summary.countOtherShards(descriptor.ID)
+	if summary.rings != nil {
+		observed.competingCounts, observed.movingCounts = summary.countCompetingShards(descriptor.ID)
+	}
 	currentReplicas, err := t.leader.ListCurrentReplicas(ctx)
 	for _, replica := range currentReplicas {
 		observed.isCurrent[replica.Node] = true
 	}
+	isLagging := func(replica shard.Replica) bool { return !replica.IsLearner && !observed.isCurrent[replica.Node] }
+	if !slices.ContainsFunc(descriptor.Replicas, isLagging) {
+		t.lagStart = time.Time{}
+	} else if t.lagStart.IsZero() {
+		t.lagStart = time.Now()
+	}
+	observed.hasNewLag = time.Since(t.lagStart) < maxLagWait
 	return observed, err
 }
 
