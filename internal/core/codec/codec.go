@@ -25,8 +25,14 @@ type Pointer[T any] interface {
 // AsMessage converts a *T that a generic constructor has already constrained by Pointer.
 func AsMessage(pointer any) Message { return pointer.(Message) }
 
+// Inspector is nil, or sees each message before it is encoded. Only a test program sets it, before any encoding.
+var Inspector func(Message)
+
 // Append appends the encoding of message to buffer.
 func Append(buffer []byte, message Message) []byte {
+	if Inspector != nil {
+		Inspector(message)
+	}
 	buffer, err := message.MarshalMsg(buffer)
 	if err != nil {
 		// Only interface and extension fields can fail, and no message has one.

@@ -303,8 +303,8 @@ func (z *requestHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *responseHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -358,6 +358,11 @@ func (z *responseHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
+		return
+	}
+	o, err = z.MaxVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MaxVersion")
 		return
 	}
 	return
@@ -538,6 +543,14 @@ func (z *responseHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.MaxVersion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -562,6 +575,6 @@ func (z *responseHeader) Msgsize() (s int) {
 	for za0001 := range z.LostNodes {
 		s += 1 + z.LostNodes[za0001].Node.Msgsize() + z.LostNodes[za0001].DeclaredBy.Msgsize()
 	}
-	s += z.Version.Msgsize() + z.Cluster.Msgsize()
+	s += z.Version.Msgsize() + z.Cluster.Msgsize() + z.MaxVersion.Msgsize()
 	return
 }

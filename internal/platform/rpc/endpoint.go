@@ -24,6 +24,8 @@ type Endpoint struct {
 	incarnations *Incarnations
 	losses       *Losses
 	silence      *SilenceDetector
+	// outdatedPeers maps a core.NodeID to the time.Time of its last frame that lacked the active version.
+	outdatedPeers sync.Map
 	// handlers maps a method name to its callHandler, messageHandler or streamHandler, and a
 	// Method to its typed handler, for local calls.
 	handlers sync.Map
@@ -81,6 +83,10 @@ func (e *Endpoint) ServeCall(ctx context.Context, request []byte) []byte {
 	var response codec.Message
 	if err == nil {
 		response, err = handler(ctx, body)
+		// The version may have risen meanwhile. The request has taken effect, so this error has no class.
+		if refusal := e.checkSupport(header.From, header.MaxVersion); refusal != nil {
+			err = refusal
+		}
 	}
 	return e.encodeResponse(response, err, header.LossDigest)
 }
@@ -102,7 +108,7 @@ func (e *Endpoint) ServeStream(ctx context.Context, frames FrameStream) {
 	var header requestHeader
 	handler, body, err := acceptRequest[streamHandler](e, request, &header)
 	if err == nil {
-		err = handler(ctx, body, &Stream{endpoint: e, frames: frames})
+		err = handler(ctx, body, &Stream{endpoint: e, frames: frames, request: &header})
 	}
 	// If this frame is lost, the peer sees a broken stream, which is also an error.
 	_ = frames.SendFrame(frameEnd, e.encodeResponse(&codec.Empty{}, err, header.LossDigest))
@@ -184,7 +190,9 @@ func (e *Endpoint) encodeRequest(to core.NodeID, method string, body codec.Messa
 
 // encodeResponse includes the local losses unless their digest is peerLossDigest.
 func (e *Endpoint) encodeResponse(body codec.Message, err error, peerLossDigest uint64) []byte {
-	header := responseHeader{Epoch: e.epochs.Now(), Failure: core.NewFailure(err), From: e.incarnations.GetOwn()}
+	header := responseHeader{
+		Epoch: e.epochs.Now(), Failure: core.NewFailure(err), From: e.incarnations.GetOwn(), MaxVersion: core.MaxVersion,
+	}
 	if active := e.versions.GetActive(); active > core.Version4 {
 		header.Version, header.Cluster = active, e.Cluster()
 	}
@@ -208,6 +216,9 @@ func (e *Endpoint) decodeResponse(frame []byte, response codec.Message) error {
 	}
 	if err := e.adoptVersion(header.Cluster, header.Version); err != nil {
 		return errors.New(err.Error()) // The request may have taken effect, so the error has no class.
+	}
+	if err := e.checkSupport(header.From.Node, header.MaxVersion); err != nil {
+		return err
 	}
 	if len(header.LostNodes) > 0 {
 		e.losses.mergeFrom(header.From.Node, header.LostNodes)

@@ -33,7 +33,7 @@ type requestHeader struct {
 	Incarnation Incarnation
 	// LossDigest identifies the sender's Losses.
 	LossDigest uint64
-	// MaxVersion is that of the sender's binary, or zero if that supports only Version.
+	// MaxVersion is that of the sender's binary, or zero if that supports only core.Version4.
 	MaxVersion core.ClusterVersion
 }
 
@@ -48,4 +48,6 @@ type responseHeader struct {
 	// Version is the sender's active version in Cluster. Both are zero at core.Version4.
 	Version core.ClusterVersion
 	Cluster core.ClusterID
+	// MaxVersion is as in requestHeader.
+	MaxVersion core.ClusterVersion
 }

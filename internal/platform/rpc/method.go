@@ -11,13 +11,13 @@ import (
 )
 
 // Method is a typed request and response. Its handler may run more than once for one call.
-type Method[Request, Response any] struct{ name string }
+type Method[Request, Response any] struct{ declaration }
 
 // NewMethod declares a method. The name is part of the peer format.
 func NewMethod[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](
 	name string,
 ) Method[Request, Response] {
-	return Method[Request, Response]{name: name}
+	return Method[Request, Response]{declaration{name: name}}
 }
 
 // GetName returns the name that NewMethod was given.
@@ -43,6 +43,9 @@ func (m Method[Request, Response]) Handle(
 func (m Method[Request, Response]) Call(
 	ctx context.Context, endpoint *Endpoint, node core.NodeID, request *Request,
 ) (*Response, error) {
+	if err := m.checkVersion(endpoint); err != nil {
+		return nil, err
+	}
 	if node == endpoint.self {
 		registered, _ := endpoint.handlers.Load(m)
 		if handler, ok := registered.(func(context.Context, *Request) (*Response, error)); ok {
@@ -62,6 +65,9 @@ func (m Method[Request, Response]) Call(
 func (m Method[Request, Response]) CallAddress(
 	ctx context.Context, endpoint *Endpoint, address string, request *Request,
 ) (*Response, error) {
+	if err := m.checkVersion(endpoint); err != nil {
+		return nil, err
+	}
 	if endpoint.incarnations.IsSuperseded() {
 		return nil, errSenderSuperseded
 	}
@@ -90,11 +96,11 @@ func (m Method[Request, Response]) callRemote(
 }
 
 // OneWay is a typed message that has no response and may be lost.
-type OneWay[Message any] struct{ name string }
+type OneWay[Message any] struct{ declaration }
 
 // NewOneWay declares a one-way message. The name is part of the peer format.
 func NewOneWay[Message any, _ codec.Pointer[Message]](name string) OneWay[Message] {
-	return OneWay[Message]{name: name}
+	return OneWay[Message]{declaration{name: name}}
 }
 
 // Handle serves the message on endpoint. The handler must not block.
@@ -108,7 +114,7 @@ func (o OneWay[Message]) Handle(endpoint *Endpoint, handler func(from Process, m
 
 // Send queues message for node without blocking.
 func (o OneWay[Message]) Send(endpoint *Endpoint, node core.NodeID, message *Message) {
-	if address, err := endpoint.resolveAddress(node); err == nil {
+	if address, err := endpoint.resolveAddress(node); err == nil && endpoint.versions.IsActive(o.minVersion) {
 		counters.PeerRequests.WithLabelValues(o.name).Inc()
 		endpoint.transport.Send(address, endpoint.encodeRequest(node, o.name, codec.AsMessage(message)))
 	}

@@ -21,11 +21,11 @@ const (
 )
 
 // StreamMethod is a typed request that opens a Stream.
-type StreamMethod[Request any] struct{ name string }
+type StreamMethod[Request any] struct{ declaration }
 
 // NewStreamMethod declares a stream method. The name is part of the peer format.
 func NewStreamMethod[Request any, _ codec.Pointer[Request]](name string) StreamMethod[Request] {
-	return StreamMethod[Request]{name: name}
+	return StreamMethod[Request]{declaration{name: name}}
 }
 
 // Handle serves the method on endpoint. The caller receives the error that handler returns, or
@@ -44,6 +44,9 @@ func (m StreamMethod[Request]) Handle(endpoint *Endpoint, handler func(context.C
 func (m StreamMethod[Request]) Open(
 	ctx context.Context, endpoint *Endpoint, node core.NodeID, request *Request,
 ) (*Stream, error) {
+	if err := m.checkVersion(endpoint); err != nil {
+		return nil, err
+	}
 	address, err := endpoint.resolveAddress(node)
 	if err != nil {
 		return nil, err
@@ -68,6 +71,8 @@ func (m StreamMethod[Request]) Open(
 type Stream struct {
 	endpoint *Endpoint
 	frames   FrameStream
+	// request is nil on the side that opened the stream.
+	request *requestHeader
 	// trace, if not nil, gets the time for which the side that opened the stream waits for frames.
 	trace    *tracing.Trace
 	traceKey tracing.Key
@@ -88,6 +93,11 @@ func (s *Stream) ReceiveData(buffer []byte) ([]byte, error) { return s.receiveFr
 
 // SendMessage sends one typed message with the local epoch.
 func (s *Stream) SendMessage(message codec.Message) error {
+	if s.request != nil {
+		if err := s.endpoint.checkSupport(s.request.From, s.request.MaxVersion); err != nil {
+			return err
+		}
+	}
 	return s.sendFrame(frameMessage, s.endpoint.encodeResponse(message, nil, s.endpoint.losses.getDigest()))
 }
 

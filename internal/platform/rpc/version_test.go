@@ -81,3 +81,37 @@ func TestOnlyTheOwnClusterRaisesTheVersion(t *testing.T) {
 		require.Equal(t, expected, server.storedVersion, "request from cluster %s", cluster)
 	}
 }
+
+func TestMethodOfAnInactiveVersionIsNotCalled(t *testing.T) {
+	server := newVersionedServer(core.Version4)
+	method := NewMethod[codec.Empty, codec.Empty]("gated").RequireVersion(core.Version5)
+	method.Handle(server.Endpoint, func(_ context.Context, request *codec.Empty) (*codec.Empty, error) {
+		return request, nil
+	})
+	_, err := method.Call(t.Context(), server.Endpoint, server.Self(), &codec.Empty{})
+	require.ErrorIs(t, err, core.ErrVersionInactive)
+	require.ErrorContains(t, err, "dedupvol upgrade finalize")
+	require.NoError(t, server.Versions().Raise(core.Version5))
+	_, err = method.Call(t.Context(), server.Endpoint, server.Self(), &codec.Empty{})
+	require.NoError(t, err)
+}
+
+func TestOutdatedPeerGetsAndGivesNoResult(t *testing.T) {
+	const peer core.NodeID = 2
+	server := newVersionedServer(core.Version4)
+	oldResponse := encodeFrame(&responseHeader{From: Process{Node: peer}}, &codec.Empty{})
+	require.NoError(t, server.decodeResponse(oldResponse, &codec.Empty{}))
+	require.False(t, server.IsOutdated(peer))
+
+	// A long poll that began at version 4 would otherwise return records that the caller cannot store whole.
+	NewMethod[codec.Empty, codec.Empty]("finalize").Handle(server.Endpoint,
+		func(_ context.Context, request *codec.Empty) (*codec.Empty, error) {
+			return request, server.Versions().Raise(core.Version5)
+		})
+	header := requestHeader{Version: core.Version4, Cluster: testCluster, From: peer, Method: "finalize"}
+	err := server.decodeResponse(server.ServeCall(t.Context(), encodeFrame(&header, &codec.Empty{})), &codec.Empty{})
+	require.ErrorContains(t, err, "finalized at version 5")
+	require.False(t, core.IsClassified(err), "the request has taken effect")
+	require.True(t, server.IsOutdated(peer))
+	require.ErrorIs(t, server.decodeResponse(oldResponse, &codec.Empty{}), ErrOutdatedPeer)
+}

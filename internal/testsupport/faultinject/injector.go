@@ -105,6 +105,7 @@ func OpenNode(nodeConfig node.Config) (*node.Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode %s: %w", EnvironmentVariable, err)
 	}
+	inspectMessages(nodeConfig.Directory)
 	injector, clock := &Injector{}, nodeConfig.Clock
 	injector.settings.Store(&config.Settings)
 	nodeConfig.Transport = &faultyTransport{

@@ -1,6 +1,5 @@
-// Package formats has only tests. They compare every stored and sent encoding with the golden file of
-// the current disk format or peer protocol, so that none changes without its version.
+// Package formats checks that the released cluster version stays frozen, and that each later change is behind the gate.
 //
-// "make golden" rewrites the files of unreleased versions. The file of a released version is frozen,
-// except that a Go identifier in it follows a rename.
+// Its tests compare every stored and sent encoding with the golden files. "make golden" rewrites those of the
+// unreleased version. The files of a released version are frozen, except that a Go identifier in them follows a rename.
 package formats

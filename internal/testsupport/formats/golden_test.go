@@ -21,9 +21,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-// A release raises releasedVersion to core.MaxVersion.
-const releasedVersion = core.Version4
-
 var shouldUpdate = flag.Bool("update", false, "rewrite the golden files of unreleased versions")
 
 func TestEncodingsMatchTheirVersions(t *testing.T) {
@@ -31,9 +28,11 @@ func TestEncodingsMatchTheirVersions(t *testing.T) {
 	t.Run("disk", func(t *testing.T) {
 		lines := append(declared.listLines(stored), describeBlobStore(t)...)
 		compareGolden(t, "disk-format", lines)
+		compareReleased(t, releasedDiskFormat, lines)
 	})
 	t.Run("peer", func(t *testing.T) {
 		compareGolden(t, "peer-protocol", declared.listLines(sent))
+		compareReleased(t, releasedPeerProtocol, declared.listLines(sent))
 	})
 }
 

@@ -60,10 +60,15 @@ func matchRules(rules []rule, name string) scope {
 	return 0
 }
 
+// requiredVersionLabel precedes the argument of RequireVersion in the line of an operation.
+const requiredVersionLabel = " requires version "
+
 // schema holds the encodings that the source declares.
 type schema struct {
 	lines    map[string]scope
 	messages map[*types.Named]scope
+	// suffixes holds the required version of each call that declares an operation with one.
+	suffixes map[*ast.CallExpr]string
 }
 
 func loadSchema(t *testing.T) *schema {
@@ -75,7 +80,7 @@ func loadSchema(t *testing.T) *schema {
 	require.Zero(t, packages.PrintErrors(loaded))
 	// Its messages belong to the HTTP API, and are neither stored nor sent to peers.
 	loaded = slices.DeleteFunc(loaded, func(source *packages.Package) bool { return source.Name == "wire" })
-	s := &schema{lines: map[string]scope{}, messages: map[*types.Named]scope{}}
+	s := &schema{lines: map[string]scope{}, messages: map[*types.Named]scope{}, suffixes: map[*ast.CallExpr]string{}}
 	for _, addPackage := range []func(*packages.Package){s.addUses, s.addUnusedMessages, s.addDeclarations} {
 		for _, source := range loaded {
 			addPackage(source)
@@ -156,12 +161,21 @@ func (s *schema) addCall(source *packages.Package, call *ast.CallExpr) {
 			s.markMessages(pointer, matchRules(callRules, path+" "+function.FullName()))
 		}
 	}
+	if function.Name() == "RequireVersion" && len(constants) == 1 {
+		s.suffixes[call] = requiredVersionLabel + constants[0]
+	}
+	// The last call of a chain is visited first, and passes its suffix on to the declaration.
+	if selector, ok := call.Fun.(*ast.SelectorExpr); ok {
+		if receiver, ok := selector.X.(*ast.CallExpr); ok {
+			s.suffixes[receiver] = s.suffixes[call]
+		}
+	}
 	declared, ok := info.TypeOf(call).(*types.Named)
 	if !ok || len(constants) == 0 {
 		return
 	}
 	declaredScope := matchRules(declarationRules, function.FullName())
-	s.addLine(declaredScope, "operation %s %s", strings.Join(constants, " "), formatType(declared))
+	s.addLine(declaredScope, "operation %s %s%s", strings.Join(constants, " "), formatType(declared), s.suffixes[call])
 	for argument := range declared.TypeArgs().Types() {
 		s.markMessages(argument, declaredScope)
 	}
