@@ -81,7 +81,7 @@ names it. Summaries count their entries, so a lookup knows the offset of its tim
 | | Limit | Reason |
 |---|---|---|
 | Name; path; link target | 255; 1,024; 4,095 bytes of UTF-8 without NUL | Those of Linux, and of the volume's paths |
-| File; all files | 1 TiB; 1 PiB | No sum overflows. |
+| File; all files and link targets | 1 TiB; 1 PiB | No sum overflows. |
 | Entries | 16,777,216 | |
 | Levels; items of a node; bytes of a node | 8; 128; 1 MiB | `Decode` checks them before it allocates. |
 | Mode | The nine permission bits | `get -r` restores no others. |

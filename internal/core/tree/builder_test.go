@@ -24,8 +24,8 @@ func TestBuiltNodesDecodeAndVerifyInTheirOrder(t *testing.T) {
 			if entry.Type == File {
 				sizes[entry.Fingerprint] = entry.Size
 				expected.FileCount++
-				expected.TotalSize += entry.Size
 			}
+			expected.TotalSize += entry.Size + int64(len(entry.Target))
 		}
 		built := buildTree(t, entries)
 		for _, node := range built.nodes {

@@ -27,7 +27,7 @@ const (
 	MaxPathLength   = 1024
 	MaxTargetLength = 4095
 	MaxFileSize     = 1 << 40
-	// MaxTotalSize limits the sum of the sizes of the files.
+	// MaxTotalSize limits Summary.TotalSize.
 	MaxTotalSize  = 1 << 50
 	MaxEntryCount = 1 << 24
 	// MaxDepth limits the levels of nodes. Only MaxPathLength limits the nesting of directories.

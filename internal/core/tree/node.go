@@ -16,7 +16,8 @@ type Summary struct {
 	NodeSize    int64
 	// Level is 0 for a leaf.
 	Level int
-	// The remaining fields describe all entries below the node. TotalSize is the sum of the sizes of the files.
+	// The remaining fields describe all entries below the node. TotalSize sums the files and the targets of the
+	// symbolic links, which a quota must count too.
 	FirstPath, LastPath              string
 	EndsWithDirectory                bool
 	EntryCount, FileCount, TotalSize int64
@@ -126,7 +127,7 @@ func (n *Node) summarize() error {
 func summarizeEntry(entry *Entry) Summary {
 	summary := Summary{
 		FirstPath: entry.Path, LastPath: entry.Path, EndsWithDirectory: entry.Type == Directory,
-		EntryCount: 1, TotalSize: entry.Size,
+		EntryCount: 1, TotalSize: entry.Size + int64(len(entry.Target)),
 	}
 	if entry.Type == File {
 		summary.FileCount = 1
