@@ -117,6 +117,7 @@ $(GOLANGCI_LINT):
 model:
 	model/check
 	model/check-handshake
+	model/check-trees
 
 .PHONY: demo
 demo: build
