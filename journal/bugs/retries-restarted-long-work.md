@@ -14,6 +14,11 @@
 | A canceled manifest push removed its pins. | Once the manifest's path is reserved, the push continues up to the commit. | `TestManifestPushSurvivesTheRetry` |
 | UploadPartCopy of a range was silent. | It sends spaces, as a completion does. | `TestLongPartCopySendsKeepalives` |
 
+**Incomplete first fix.** With those changes the layer was stored, but the seventh `PUT` got 404. The retry linked the result by its alias, for which the
+hosts hashed all 4 GiB. That attempt timed out too, and ended the session. A retry now links the file of its earlier attempt without hashing
+(`TestRetryOfAConcatenationHashesNothing`), and a `PUT` without a session gets 201 if the blob has a lease
+(`TestClosingRequestCanBeRepeatedAfterItsSessionHasEnded`).
+
 **Rejected.** To detach the whole request would let a write that its client has given up move a tag or replace an object later. A concatenation cannot
 resume from a stored offset as an MD5 does, because its unsealed blobs end with the upload. CopyObject moves no bytes, and needs nothing.
 

@@ -1,7 +1,9 @@
 package oci
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -91,10 +93,33 @@ func (c *call) serveUploadPatch(ctx context.Context) error {
 
 func (c *call) serveUploadPut(ctx context.Context) error {
 	u, err := c.loadUpload(ctx, c.reference)
-	if err != nil {
+	if errors.Is(err, errUploadUnknown) {
+		return c.repeatCompletion(ctx, err)
+	} else if err != nil {
 		return err
 	}
 	return c.completeUpload(ctx, u)
+}
+
+// repeatCompletion acknowledges a closing request without a session if its blob has a lease, which it renews: an
+// earlier attempt may have ended the session after its client had timed out. Otherwise it returns unknownErr.
+func (c *call) repeatCompletion(ctx context.Context, unknownErr error) error {
+	blobDigest, err := parseDigest(c.request.URL.Query().Get("digest"))
+	if err != nil {
+		return unknownErr
+	}
+	lease, err := c.volume.Stat(ctx, c.getLeasePath(blobDigest))
+	if err != nil || isPlaceholder(lease) {
+		return cmp.Or(api.IgnoreNotFound(err), unknownErr)
+	}
+	target := inheritUploadMark(c.newLeaseTarget(blobDigest, core.Precondition{Ref: lease.Ref}), lease)
+	if err := c.linkContent(ctx, target, lease); isConflict(err) || core.IsLost(err) {
+		return unknownErr
+	} else if err != nil {
+		return err
+	}
+	c.writeCreated("blobs", blobDigest)
+	return nil
 }
 
 func (c *call) serveUploadDelete(ctx context.Context) error {

@@ -71,6 +71,19 @@ func TestClosingRequestWithABodyCanBeRetried(t *testing.T) {
 	})
 }
 
+func TestClosingRequestCanBeRepeatedAfterItsSessionHasEnded(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		content, location := generateContent(1, 2000), image.startUpload("app")
+		image.requireStatus(202, "PATCH", location, content)
+		url := location + "?digest=" + digest.FromBytes(content).String()
+		image.requireStatus(201, "PUT", url, nil)
+		image.requireStatus(201, "PUT", url, nil)
+		image.requireError(404, "BLOB_UPLOAD_UNKNOWN", "PUT", location+"?digest="+digest.FromString("other").String(), nil)
+		image.requireStatus(202, "DELETE", formatBlobURL("app", content), nil)
+		image.requireError(404, "BLOB_UPLOAD_UNKNOWN", "PUT", url, nil)
+	})
+}
+
 // slowReadVolume outlasts proxyTimeout in each read.
 type slowReadVolume struct{ api.Volume }
 

@@ -77,6 +77,10 @@ func (v *Volume) linkAlias(ctx context.Context, target Target, aliasPath core.Pa
 	if err != nil {
 		return SaveResult{}, err
 	}
+	// An earlier attempt has hashed these bytes. To hash them again could time out each retry.
+	if earlier, err := v.Stat(ctx, target.Path); err == nil && earlier.Fingerprint == fingerprint {
+		return v.Link(ctx, NewRelink(target, earlier))
+	}
 	return v.Link(ctx, LinkRequest{Target: target, Fingerprint: fingerprint, Size: size, CanUpload: true})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
@@ -42,4 +43,22 @@ func TestRetriesWithTimeoutFinishAConcatenation(t *testing.T) {
 		require.Positive(t, lateCount.Load(), "the first attempt must outlast its timeout")
 		c.requireContent(0, "whole", data)
 	}, useTinyBlocks)
+}
+
+func TestRetryOfAConcatenationHashesNothing(t *testing.T) {
+	var isSlow atomic.Bool
+	const readDelay = 5 * time.Second
+	runCluster(t, func(c testCluster) {
+		data := generateData(4 << 20)
+		parts := []core.File{c.putFile(0, "1", data[:2<<20]).File, c.putFile(1, "2", data[2<<20:]).File}
+		first, err := c.getVolume(0).Concatenate(c.Context(), volume.Target{Path: "whole"}, parts)
+		require.NoError(t, err)
+		isSlow.Store(true)
+		defer isSlow.Store(false)
+		start := time.Now()
+		second, err := c.getVolume(1).Concatenate(c.Context(), volume.Target{Path: "whole"}, parts)
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), readDelay)
+		require.Equal(t, first.File.GetETag(), second.File.GetETag())
+	}, func(config *node.Config) { delayBlobReads(config, readDelay, isSlow.Load) })
 }
