@@ -3,6 +3,8 @@ package oci
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,9 +12,12 @@ import (
 )
 
 // No backup has a blob without a manifest, so its lease can be all that a restore leaves lost.
-func TestDeleteRemovesTheLeaseOfALostBlob(t *testing.T) {
+func TestDeleteRemovesTheLeaseOfALostBlob(t *testing.T) { synctest.Test(t, deleteLeaseOfLostBlob) }
+
+func deleteLeaseOfLostBlob(t *testing.T) {
 	client, layer := startCluster(t), []byte("layer")
 	client.pushBlob("app", layer)
+	time.Sleep(time.Second) // A hedged seal can end after the save, and its blob would restore the content.
 	client.deleteReplicas(layer)
 	listLostEntries := func() []string {
 		report, err := client.cluster.Nodes[0].Fsck.Run(t.Context(), false)
