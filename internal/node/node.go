@@ -51,6 +51,7 @@ type Node struct {
 	config    Config
 	watermark *watermark.Tracker
 	quotas    *quota.Guard
+	contents  *content.Service
 	db        *pebble.DB
 	// formatVersion is what the file FORMAT held at the start.
 	formatVersion core.ClusterVersion
@@ -161,6 +162,7 @@ func (n *Node) openServices() (err error) {
 	c.Content.Host, c.Content.BootID = c.Host, c.BootID
 	contents := content.New(c.Content)
 	contents.GetIndexGeneration = n.getIndexGeneration
+	n.contents = contents
 	n.addCloser(contents.Close)
 
 	c.Volume.Router, c.Volume.Content, c.Volume.Members, c.Volume.Clock = n.Router, contents, n.Mirror, c.Clock
@@ -237,6 +239,11 @@ func (n *Node) Drain(ctx context.Context) {
 	n.isDraining.Store(true)
 	n.Control.AnnounceStop(ctx)
 	n.Shards.Drain(ctx)
+}
+
+// WaitForPeerTransfers follows Drain. It is content.Service.WaitForPeerTransfers.
+func (n *Node) WaitForPeerTransfers(ctx context.Context) error {
+	return n.contents.WaitForPeerTransfers(ctx)
 }
 
 // Close stops the node, and fails the operations in progress.

@@ -17,5 +17,18 @@ its replicas restarted, and it was deleted. A long read now looks up the entry e
 A lookup that fails no longer evicts the cached entry, or that read would have made others fail during an outage of the index.
 The test is `TestReadOfDeletedContentSurvivesItsEncodingAndTheLossOfBothReplicas`.
 
-**Open.** The scenario failed again in one run at ad60d40, on a machine with a load of about 200 on 32 cores: the read ended with an error after 21 of 30 MiB. The cause
-is not established, and no Go test shows it. A guess is that the delete came before the restarted hosts were leased again.
+**Third cause.** The scenario failed once more, on a machine with a load of about 200 on 32 cores, after 21 of 30 MiB. A restart ends a host's leases, and the reader
+renews them only every 10 s. If both hosts restarted and the delete reached them within one interval, nothing held the blobs. Load was not needed:
+without the scenario's pauses between the restarts, 3 of 3 runs on real processes ended after 21 or 22 MiB. It needs a `--reclaim-delay` near zero,
+or a delete that was already under way.
+
+| Option | Result |
+|---|---|
+| Renew sooner after a failure | Shortens the race, and does not end it. Not built. |
+| A long read holds a ref, as a hidden link | Survives any restart, but makes reads write to two shards and keeps deleted content in the usage. Not built. |
+| **A started node honors the leases that it may have granted** | For one lease term, it pins each large blob that it deletes. 3 of 3 runs then read all bytes. |
+
+The test is `TestReadSurvivesADeleteRightAfterTheRestartOfItsHosts`.
+
+**The other order.** A blob that is deleted first does not survive its host's restart. A graceful stop now waits for the reads of such blobs
+(`TestRollingRestartWaitsForTheReadOfDeletedContent`). If all hosts of a deleted content crash during its read, the read still ends with an error.

@@ -8,6 +8,7 @@
 package content
 
 import (
+	"context"
 	"log/slog"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -79,6 +80,16 @@ func New(config Config) *Service {
 		Prober:     probe.New(local),
 		Fragments:  fragments,
 	}
+}
+
+// WaitForPeerTransfers waits for those of the current transfers of other nodes that the stop of this one could fail,
+// if their other hosts stopped next: uploads cannot replace a host before their end, and a deleted blob does not
+// survive a restart.
+func (s *Service) WaitForPeerTransfers(ctx context.Context) error {
+	if err := s.WaitForReceivedUploads(ctx); err != nil {
+		return err
+	}
+	return s.Store.WaitForDeletedBlobs(ctx)
 }
 
 // Close aborts all transfers. When it returns, the Service no longer uses Config.Store.

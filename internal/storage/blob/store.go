@@ -94,6 +94,7 @@ type Store struct {
 	segments *segmentSet
 	// segmentCollector is the collector of Config.Directory.
 	segmentCollector *collector
+	grace            gracePins
 
 	cancel     context.CancelFunc
 	background sync.WaitGroup
@@ -199,6 +200,9 @@ func (s *Store) GetUsage() Usage {
 // Delete durably removes the blobs that exist. The bytes of those in extents count as
 // Usage.GarbageBytes until they are erased in the background. Open Readers keep their bytes.
 func (s *Store) Delete(keys []Key) error {
+	if err := s.pinForGracePeriod(keys); err != nil {
+		return err
+	}
 	s.changingBlobs.add(keys...)
 	defer s.changingBlobs.remove(keys...)
 	files := map[disk.ID][]Key{}

@@ -24,5 +24,6 @@ func NewClient(local *blobrpc.Host) *Client {
 	searchMethod.Handle(c.Endpoint, core.GuardHandler(c.Group, c.serveSearch))
 	releaseMethod.Handle(c.Endpoint, c.serveRelease)
 	blobrpc.HandleStream(local, readCellMethod, c.serveReadCell)
+	c.honorEarlierLeases()
 	return c
 }

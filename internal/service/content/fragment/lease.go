@@ -87,6 +87,19 @@ func callLeaseMethod[Response any](
 	_, _ = method.Call(ctx, h.Endpoint, node, request)
 }
 
+// honorEarlierLeases keeps deleted blobs for the term of a lease. The previous process may have granted some, whose
+// holders learn nothing of the restart and renew them only at their interval.
+func (c *Client) honorEarlierLeases() {
+	if c.Store.GetUsage().BlobCount == 0 {
+		return
+	}
+	c.Store.StartGracePeriod()
+	c.Group.Go(func() {
+		defer c.Store.EndGracePeriod()
+		core.Sleep(c.Group.Context(), blobrpc.IdleTimeout)
+	})
+}
+
 // serveLease starts or renews a lease.
 func (c *Client) serveLease(_ context.Context, request *lease) (*blobrpc.PinResponse, error) {
 	reader, err := c.Store.OpenReader(request.Key)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -26,6 +27,8 @@ type receiver struct {
 	*blobrpc.Host
 	downloader *download.Downloader
 	memory     peerMemory
+	// clientUploads has the channels of trackUpload as its keys.
+	clientUploads sync.Map
 }
 
 // newReceiver returns a receiver and registers its handlers.

@@ -3,6 +3,7 @@ package upload
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
@@ -31,6 +32,8 @@ func (r *receiver) serveUpload(ctx context.Context, request *uploadRequest, stre
 		return err
 	}
 	defer r.closeUnsealed(writer)
+	endWaits := r.trackUpload(request)
+	defer endWaits()
 	// The next blocks are received and decrypted while this goroutine waits for the disk.
 	operations := make(chan operation, 1)
 	go func() {
@@ -48,11 +51,43 @@ func (r *receiver) serveUpload(ctx context.Context, request *uploadRequest, stre
 		}
 	}()
 	for op := range operations {
+		if op.command.Kind == commandPull { // A copy between hosts can be repeated.
+			endWaits()
+		}
 		if err := r.serveOperation(ctx, writer, stream, op); err != nil {
 			return err
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// trackUpload makes WaitForReceivedUploads wait until the first call of endWaits, unless the upload is a fragment.
+func (r *receiver) trackUpload(request *uploadRequest) (endWaits func()) {
+	if request.IsFragment {
+		return func() {}
+	}
+	ended := make(chan struct{})
+	r.clientUploads.Store(ended, nil)
+	return sync.OnceFunc(func() {
+		r.clientUploads.Delete(ended)
+		close(ended)
+	})
+}
+
+// WaitForReceivedUploads returns once the bodies that peers are now sending to this node have ended.
+func (u *Uploader) WaitForReceivedUploads(ctx context.Context) error {
+	var current []chan struct{}
+	for ended := range u.receiver.clientUploads.Range {
+		current = append(current, ended.(chan struct{}))
+	}
+	for _, ended := range current {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 func (r *receiver) receiveOperation(
