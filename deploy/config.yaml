@@ -20,5 +20,5 @@ zone: rack-a
 # The failure domain defaults to the host name. Set it in a container.
 # host: store-1
 
-# Behind a load balancer, allow for two of its health checks.
-# shutdown-delay: 10s
+# Longer than the load balancer needs to take a node out. Without a load balancer, this can be 0s.
+shutdown-delay: 15s

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -78,6 +79,10 @@ func (l batchingListener) Accept() (net.Conn, error) {
 // batchingConn buffers its writes between startBatch and flushBatch.
 type batchingConn struct {
 	*net.TCPConn
+	// shouldLinger means that the client may still be sending a body.
+	shouldLinger atomic.Bool
+	// recentBytes were written since the connection was last idle.
+	recentBytes atomic.Int64
 
 	// mu is needed because crypto/tls may also write while it reads or closes.
 	mu    sync.Mutex
@@ -85,6 +90,7 @@ type batchingConn struct {
 }
 
 func (c *batchingConn) Write(data []byte) (int, error) {
+	c.recentBytes.Add(int64(len(data)))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.batch != nil {

@@ -5,7 +5,6 @@ package server
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
@@ -93,9 +92,9 @@ func (t *connectionTable) evictOldest(candidates *list.List) bool {
 		return false
 	}
 	t.removeConnection(oldest)
-	conn := oldest.conn
-	if encrypted, ok := conn.(*tls.Conn); ok {
-		conn = encrypted.NetConn() // The alert that TLS sends could block.
+	conn := unwrapConn(oldest.conn) // The alert that TLS sends could block.
+	if socket, ok := conn.(*batchingConn); ok {
+		conn = socket.TCPConn // An evicted connection does not linger.
 	}
 	_ = conn.Close() // It fails only if net/http has closed it.
 	return true

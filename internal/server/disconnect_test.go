@@ -25,7 +25,7 @@ func TestWriteOfADisconnectedClientIsDropped(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, tasks.Wait()) })
 	config := Config{MaxConnections: 100}
 	config.Node.Logger = slog.New(slog.DiscardHandler)
-	server := newHTTPServer(t.Context(), &tasks, &config, local, nil)
+	server := newClientServer(t.Context(), &config, nil, nil, newHandler(t.Context(), &tasks, &config, local)).Server
 	root := caller{t, server.Handler, cluster.RootToken}
 	root.requireSuccess("PUT /v1/files/kept", "content")
 

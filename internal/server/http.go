@@ -8,32 +8,44 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
-	"github.com/wutong-build/dedupvol/internal/node"
 )
 
 // maxHTTP2FrameSize is the protocol's default. A connection keeps a buffer of its largest frame, even
 // while it is idle.
 const maxHTTP2FrameSize = 16 << 10
 
-// newHTTPServer returns the server of the client port. Its background work runs in tasks until ctx ends.
-func newHTTPServer(
-	ctx context.Context, tasks *errgroup.Group, config *Config, local *node.Node, tlsConfig *tls.Config,
-) *http.Server {
-	logger := config.Node.Logger
-	handler := gateway.SendHeartbeats(newHandler(ctx, tasks, config, local), local.CheckReady)
+// clientServer is the server of the client port.
+type clientServer struct {
+	*http.Server
+	listener net.Listener
+	drainer  *connectionDrainer
+	// served is closed when acceptConnections has returned.
+	served chan struct{}
+}
+
+// newClientServer returns a server that begins its stop when ctx ends.
+func newClientServer(
+	ctx context.Context, config *Config, listener net.Listener, tlsConfig *tls.Config, handler http.Handler,
+) *clientServer {
 	connections := newConnectionTable(ctx, config.MaxConnections)
+	drainer := &connectionDrainer{stopping: ctx.Done(), quietTimes: map[net.Conn]time.Time{}}
 	newConnContext := func(ctx context.Context, conn net.Conn) context.Context {
 		return connections.addConnection(attachCallerProbe(ctx, conn), conn)
 	}
-	return &http.Server{
-		Handler:           connections.trackRequests(limitStalls(batchResponses(handler), api.BodyStallTimeout)),
+	recordState := func(conn net.Conn, state http.ConnState) {
+		updateLinger(conn, state) // It blocks, so that the other two count a lingering connection.
+		connections.recordState(conn, state)
+		drainer.recordState(conn, state)
+	}
+	handler = limitStalls(batchResponses(handler), api.BodyStallTimeout)
+	return &clientServer{listener: listener, drainer: drainer, served: make(chan struct{}), Server: &http.Server{
+		Handler:           connections.trackRequests(drainer.refuseReuse(lingerAfterBodies(handler))),
 		TLSConfig:         tlsConfig,
-		ConnState:         connections.recordState,
+		ConnState:         recordState,
 		ConnContext:       newConnContext,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
@@ -44,6 +56,20 @@ func newHTTPServer(
 			MaxReceiveBufferPerConnection: gateway.HTTP2WindowSize,
 			MaxReceiveBufferPerStream:     gateway.HTTP2WindowSize,
 		},
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
-	}
+		ErrorLog: slog.NewLogLogger(config.Node.Logger.Handler(), slog.LevelWarn),
+	}}
+}
+
+// acceptConnections runs until finishRequests.
+func (s *clientServer) acceptConnections() error {
+	defer close(s.served)
+	return serveClients(s.Server, s.listener)
+}
+
+// finishRequests refuses new connections, and serves the open ones until they are unused or ctx ends.
+func (s *clientServer) finishRequests(ctx context.Context) error {
+	_ = s.listener.Close() // It fails only if acceptConnections has failed.
+	<-s.served
+	s.drainer.waitUntilQuiet(ctx)
+	return s.Shutdown(ctx)
 }

@@ -122,7 +122,7 @@ func serveClients(server *http.Server, listener net.Listener) (err error) {
 	} else {
 		err = server.Serve(listener)
 	}
-	if errors.Is(err, http.ErrServerClosed) {
+	if errors.Is(err, net.ErrClosed) {
 		return nil
 	}
 	return err

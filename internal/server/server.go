@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"time"
 
@@ -53,7 +52,7 @@ type Config struct {
 	MaxConnections  int
 	MaxRequests     int
 	// ShutdownDelay is how long a stopping node accepts requests after it has failed readiness, and
-	// ShutdownTimeout how long it then waits for those in progress.
+	// ShutdownTimeout how long it then waits for those in progress, and for the transfers of its peers.
 	ShutdownDelay   time.Duration
 	ShutdownTimeout time.Duration
 	// SlowRequest is the duration from which a request is in the node's log. AccessLogFile, if not empty, gets all.
@@ -109,9 +108,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 
 	tasks, stopping := errgroup.WithContext(ctx)
-	httpServer := newHTTPServer(stopping, tasks, &config, local, tlsConfig)
+	handler := gateway.SendHeartbeats(newHandler(stopping, tasks, &config, local), local.CheckReady)
+	clients := newClientServer(stopping, &config, clientListener, tlsConfig, handler)
 	tasks.Go(func() error { return peers.Serve(peerListener, local.Endpoint) })
-	tasks.Go(func() error { return serveClients(httpServer, clientListener) })
+	tasks.Go(clients.acceptConnections)
 	tasks.Go(func() error { return local.WaitForEviction(stopping) })
 	if config.SecretFile != "" {
 		go peers.WatchSecretFile(stopping, config.SecretFile) // A stalled file system must not delay the stop.
@@ -121,7 +121,8 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	<-stopping.Done()
 	logger.Info("stopping", "cause", context.Cause(stopping))
-	return errors.Join(stopGracefully(&config, local, httpServer), peers.Close(), tasks.Wait())
+	stopGracefully(&config, local, clients.finishRequests)
+	return errors.Join(clients.Close(), peers.Close(), tasks.Wait())
 }
 
 // startAccessLog sets config.accessLog. stop writes the last lines, unless the file stalls for logFlushTimeout.
@@ -147,7 +148,7 @@ func startAccessLog(config *Config) (stop func(), err error) {
 	}, nil
 }
 
-func stopGracefully(config *Config, local *node.Node, httpServer *http.Server) error {
+func stopGracefully(config *Config, local *node.Node, finishRequests func(context.Context) error) {
 	start := time.Now()
 	handover, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 	defer cancel()
@@ -155,8 +156,7 @@ func stopGracefully(config *Config, local *node.Node, httpServer *http.Server) e
 	time.Sleep(config.ShutdownDelay - time.Since(start))
 	requests, cancel := context.WithTimeout(context.Background(), config.ShutdownTimeout)
 	defer cancel()
-	if httpServer.Shutdown(requests) != nil {
+	if finishRequests(requests) != nil || local.WaitForPeerTransfers(requests) != nil {
 		config.Node.Logger.Warn("aborting the requests in progress", "shutdown_timeout", config.ShutdownTimeout)
 	}
-	return httpServer.Close()
 }

@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 )
 
 func TestReadCountsAlthoughItsNodeStopsAfterIt(t *testing.T) {
@@ -17,7 +15,7 @@ func TestReadCountsAlthoughItsNodeStopsAfterIt(t *testing.T) {
 		f.Nodes[2].Drain(t.Context()) // so that the stop takes no time
 		time.Sleep(14 * time.Second)
 		f.team.requireSuccess("GET /team/a", "")
-		require.NoError(t, stopGracefully(&Config{}, f.Nodes[2], &http.Server{}))
+		stopGracefully(&Config{ShutdownTimeout: time.Minute}, f.Nodes[2], new(http.Server).Shutdown)
 		f.StopNode(2)
 		time.Sleep(29 * time.Second)
 		f.root.requireSuccess("GET /team/a", "")

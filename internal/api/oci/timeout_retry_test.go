@@ -72,7 +72,7 @@ func TestClosingRequestWithABodyCanBeRetried(t *testing.T) {
 }
 
 func TestClosingRequestCanBeRepeatedAfterItsSessionHasEnded(t *testing.T) {
-	runWithImage(t, func(t *testing.T, image testImage) {
+	runWithImage(t, func(_ *testing.T, image testImage) {
 		content, location := generateContent(1, 2000), image.startUpload("app")
 		image.requireStatus(202, "PATCH", location, content)
 		url := location + "?digest=" + digest.FromBytes(content).String()

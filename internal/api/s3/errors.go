@@ -7,13 +7,10 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"time"
+	"strconv"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 )
-
-// refusedBodyTimeout bounds the time spent discarding the body of a refused request.
-const refusedBodyTimeout = 2 * time.Second
 
 // errorCode is an S3 error code and its HTTP status.
 type errorCode struct {
@@ -125,8 +122,7 @@ func (c *call) writeError(err error) {
 		// Otherwise net/http waits for the rest of the body before it sends the response.
 		c.writer.Header().Set("Connection", "close")
 	}
-	if mustDrain := c.respondEarly(status, xml.Header+string(encoded)); mustDrain {
-		_ = http.NewResponseController(c.writer).SetReadDeadline(time.Now().Add(refusedBodyTimeout))
-		_, _ = io.Copy(io.Discard, c.request.Body)
-	}
+	c.writer.Header().Set("Content-Length", strconv.Itoa(len(xml.Header)+len(encoded)))
+	c.writer.WriteHeader(status)
+	_, _ = io.WriteString(c.writer, xml.Header+string(encoded)) // It fails only after a disconnect.
 }

@@ -281,12 +281,3 @@ func TestDuplicateNeverFailsClientThatIsSending(t *testing.T) {
 		}
 	})
 }
-
-func TestRefusalReachesClientThatIsSending(t *testing.T) {
-	f := newFixture(t)
-	readOnly, data := f.useToken(f.cluster.CreateToken(auth.Read)), generateData(0, 6<<20)
-	for range 10 {
-		_, err := readOnly.client.PutObject(t.Context(), newPutInput("key", data))
-		f.requireCode("AccessDenied", err)
-	}
-}

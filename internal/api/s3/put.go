@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
@@ -99,22 +98,14 @@ func (c *call) acknowledgeBody(file core.File, body *payload) {
 	if wasRead := body.err != nil; wasRead || c.request.ProtoMajor > 1 {
 		return // HTTP/2 cancels the rest of a body without closing the connection.
 	}
-	c.respondEarly(http.StatusOK, "")
-	_, _ = io.Copy(io.Discard, body.source)
-}
-
-// respondEarly writes a whole response, and flushes it if the client may be waiting for
-// "100 Continue". net/http then closes the connection. A client that did not wait is still sending,
-// so the caller must first discard input: otherwise that client gets a reset instead of the
-// response (journal/s3-body-skipping.md).
-func (c *call) respondEarly(status int, body string) (mustDrain bool) {
-	c.writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	controller := http.NewResponseController(c.writer)
-	if mustDrain = c.request.Header["Expect"] != nil; mustDrain {
+	// A client that waits for "100 Continue" needs the response now, and net/http then closes the connection. One that
+	// did not wait is still sending (journal/s3-body-skipping.md).
+	header.Set("Content-Length", "0")
+	c.writer.WriteHeader(http.StatusOK)
+	if c.request.Header["Expect"] != nil {
+		controller := http.NewResponseController(c.writer)
 		_ = controller.EnableFullDuplex()
-		defer controller.Flush()
+		_ = controller.Flush()
 	}
-	c.writer.WriteHeader(status)
-	_, _ = io.WriteString(c.writer, body)
-	return mustDrain
+	_, _ = io.Copy(io.Discard, body.source)
 }

@@ -23,7 +23,7 @@ import (
 const (
 	// maxJoinAddresses keeps the command line short in a large cluster.
 	maxJoinAddresses = 8
-	// killTimeout exceeds the time that a node takes at most to stop gracefully.
+	// killTimeout ends a graceful stop that waits for long transfers.
 	killTimeout  = 45 * time.Second
 	logTailLines = 5
 	// kernelThreadFlag is PF_KTHREAD.

@@ -21,7 +21,7 @@ func (c *testCluster) restartService(node *testNode) {
 	node.Close()
 	endpoint := rpc.NewEndpoint(node.Self, c.network.NewTransport(node.address), c, node.Endpoint.Epochs())
 	node.Service = New(Config{Host: node.Name, Store: node.Store, Endpoint: endpoint, Members: c, Logger: node.Logger})
-	c.t.Cleanup(node.Service.Close)
+	c.t.Cleanup(node.Close)
 	c.network.Attach(node.address, endpoint)
 }
 
