@@ -25,8 +25,8 @@ This lists what the [design](tree-reclamation.md) needs. Only `internal/core/tre
 | | `ReleaseSubtree`, `ReclaimSubtree`, `RenewSubtree`, `MarkMargin` | Nothing; they are idempotent. |
 | | `RestoreSubtreeRef`, `ClearRegistration`, for a recovery | The same |
 | | Queries: the lookup of a subtree, the exceptions, the margin report; the resolver of lists | |
-| Namespace | `OpenLease`, `Stage` | Their command IDs and epochs |
-| | `RenewLease`, `CloseLease`, `DropList` | Nothing; they are idempotent. |
+| Namespace | `OpenLease`; `Stage`, which without nodes only renews the lease | Their command IDs and epochs |
+| | `CloseLease`, `DropList` | Nothing; they are idempotent. |
 | | Queries: a lease with given holds, and a list. Both return the logged epoch. | |
 
 `File` gains the field `Tree`, and `Resolution` the logged epoch. Holds, lists and the links of trees use the two new outboxes. **`serveReport` must take the lowest epoch of both outboxes of acquisitions.**
@@ -45,7 +45,7 @@ Step 1 of A and B defines the interfaces that the others call. After that, the t
 
 ## Simulation
 
-Clients save small trees over a few shared files, with a chunking that gives three levels. They use bases, save one tree from several nodes at once, copy, overwrite, delete, restore from the trash, abandon
+Clients save small trees over a few shared files, with enough empty directories for three levels. They use bases, save one tree from several nodes at once, copy, overwrite, delete, restore from the trash, abandon
 leases, and save a node's bytes as a file. New stalls hold a `Stage` or a `Link` until its base is deleted and the watermark has passed, and hold a list's acquisitions behind another list of the same node.
 
 | When | Invariant |
@@ -54,13 +54,13 @@ leases, and save a node's bytes as a file. New stalls hold a `Stage` or a `Link`
 | Every 300 ms | Below a random link or hold, each node has a registered list or a queued one, and each file has an entry. A registered list is not dropped, and the index has every ref that it uses. |
 | At 5% of acknowledgements | Each file and node of the tree is readable from the disks without any one machine. |
 | After a round | Use counts and ref counts equal their rows, each list is registered or dropped, the sums agree, and the usage equals the listing. |
-| At the end | Once all links are deleted, no blob and no row of these tables remains, within 60 epochs. |
+| At the end | Once all links are deleted, no blob and no row of these tables remains, within 40 epochs of the last delete or expiry. |
 
 | Mutation | Caught by |
 |---|---|
 | Those of `model/check-trees` that lose a file | The first two invariants |
 | Those that leak | The last two |
-| A child's release raises the release epoch | The last, with a tree of 8 levels and the default lag |
+| A child's release raises the release epoch | The last, with three levels and the default lag |
 | `Stage` does not wait for the `Commit` | A read |
 | A node is marked with two replicas; a degraded entry is not reported; exceptions are ignored; a mark survives a recovery | The check of the disks |
 | A proof of a node is accepted; a base is not checked for `read` | The first invariant |

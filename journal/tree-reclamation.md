@@ -62,7 +62,8 @@ The queued acquisition holds the watermark back until both of these steps are do
 1. The list's own refs are acquired: `Acquire` for a file, and `AcquireSubtree` for a node. That creates a subtree entry without a list if it arrives first.
 2. **Only then** is the hold's ref acquired, by an `AcquireSubtree` that names the list. It registers the list if the entry has none. Otherwise the list is surplus, and the index queues its drop.
 
-A release is sent only after its acquisition, and an acquisition applies at most once, by rules 1 and 3.
+A release is sent only after its acquisition, and an acquisition applies at most once, by rules 1 and 3. The drop of a surplus list can overtake the
+acknowledgement of step 2, so a repeated delivery that finds the list dropped or gone skips step 1.
 
 ### Removal
 
@@ -98,7 +99,7 @@ That is at most 6.5 minutes after a delete, and 8.5 after a client's last reques
 
 ### Long and abandoned saves
 
-A lease lasts 2 minutes from its last `Stage` or `RenewLease`, by the shard's time. Its leader closes it afterwards, as it expires uploads. Evidence is taken
+A lease lasts 2 minutes from its last `Stage`, which may be empty, by the shard's time. Its leader closes it afterwards, as it expires uploads. Evidence is taken
 just before each command, from the holds or the index, so the duration of a save affects no epoch, and delays no reclamation of other content. A wrong clock
 can only end a lease early, and the client then starts again. The files that it had uploaded are still linkable for `--reclaim-delay`.
 
