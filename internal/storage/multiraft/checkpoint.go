@@ -15,7 +15,7 @@ import (
 // The stored descriptor is always current, so splits, merges, snapshots and recovery can rely on Pebble alone.
 
 const (
-	// checkpointTicks is the age of the oldest change at which a tick causes a checkpoint. It is many times the
+	// checkpointTicks is the age of the oldest change at which a tick or an entry causes a checkpoint. It is many times the
 	// life of an outbox row.
 	checkpointTicks = 30
 	// checkpointLogDivisor limits one table to this fraction of Config.MaxLogBytes. The limit also bounds the time
@@ -42,14 +42,18 @@ func (r *replica) trackAppliedEntries() (isDue bool) {
 	isFull := r.table.ByteCount >= config.MaxLogBytes/checkpointLogDivisor || nodeBytes >= config.MaxBufferedBytes
 	hasNewDescriptor := r.state.Descriptor.Generation != r.view.Load().state.Descriptor.Generation
 	// After a restart, a node may need the addresses in its control replica to elect the leader that commits the log.
-	return isFull || hasNewDescriptor || r.table.HasDeletedSpans() || r.machine.Kind == shard.Control
+	return r.isCheckpointOld() || isFull || hasNewDescriptor || r.table.HasDeletedSpans() || r.machine.Kind == shard.Control
+}
+
+func (r *replica) isCheckpointOld() bool {
+	return time.Since(r.checkpoint.firstAppliedAt) >= checkpointTicks*r.store.config.TickInterval
 }
 
 // writeCheckpointIfOld runs on each tick.
 func (r *replica) writeCheckpointIfOld() error {
 	if r.exceedsLogShare() {
 		r.checkpoint.firstAppliedAt = time.Now() // The log of an idle shard must shrink too.
-	} else if time.Since(r.checkpoint.firstAppliedAt) < checkpointTicks*r.store.config.TickInterval {
+	} else if !r.isCheckpointOld() {
 		return nil
 	}
 	return r.writeCheckpoint()

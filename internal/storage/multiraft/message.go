@@ -169,14 +169,16 @@ func (r *replica) dispatchMessage(raftMessage *raftpb.Message, write *logWrite) 
 }
 
 // trackAppend reports whether an append must be sent. One that only announces a commit need not be,
-// because the next append or heartbeat does so, unless followers have a descriptor change to apply.
+// because the next append or heartbeat does so, unless followers have a descriptor change to apply, or are
+// those of control, which their nodes read.
 // Such appends and their responses are half of the messages of a lightly loaded shard.
 func (r *replica) trackAppend(raftMessage *raftpb.Message) (isNeeded bool) {
 	follower, entryCount := r.getPeer(shard.ReplicaID(raftMessage.GetTo())), uint64(len(raftMessage.GetEntries()))
 	end := shard.Position{Term: raftMessage.GetTerm(), Index: raftMessage.GetIndex() + entryCount}
 	commit := raftMessage.GetCommit()
 	isNeeded = entryCount > 0 || end != follower.appendEnd || commit == follower.appendCommit ||
-		r.leadership == nil || follower.appendCommit < max(r.leadership.changeIndex, r.leadership.resizeIndex)
+		r.leadership == nil || r.machine.Kind == shard.Control ||
+		follower.appendCommit < max(r.leadership.changeIndex, r.leadership.resizeIndex)
 	follower.appendEnd, follower.appendCommit = end, commit
 	return isNeeded
 }

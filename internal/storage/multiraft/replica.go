@@ -37,6 +37,8 @@ type replica struct {
 	backlog outboxBacklog
 	table   fsm.WriteBackTable
 	clock   shardClock
+	// awaitsFollowers makes an idle leader check its progress at the normal rate of ticks.
+	awaitsFollowers atomic.Bool
 	// term is hardState.Term. It rises before any message of a term is sent, which view does not.
 	term atomic.Uint64
 	// descriptorIndex is the index of the last change of the descriptor that the replica has proposed.
@@ -90,6 +92,8 @@ type inbox struct {
 	functions   []func()
 	hasTick     bool
 	hasWake     bool
+	// hasProgressCheck is implied by hasTick.
+	hasProgressCheck bool
 }
 
 // view is an immutable summary of a replica, for other goroutines.
@@ -205,6 +209,8 @@ func (r *replica) processInbox(work *inbox) error {
 		if err := r.writeCheckpointIfOld(); err != nil {
 			return err
 		}
+	} else if work.hasProgressCheck {
+		r.checkProgress()
 	}
 	if err := r.processReady(); err != nil || r.handover == nil || r.handover.Term != r.hardState.Term {
 		return err

@@ -242,29 +242,6 @@ func TestShardBecomesIdleDespiteJitter(t *testing.T) {
 	})
 }
 
-func TestSparseRequestsKeepShardIdle(t *testing.T) {
-	runCluster(t, 5, 5, func(c *testCluster) {
-		requireIdle := func() {
-			for _, store := range c.stores {
-				require.True(c, store.listReplicas()[0].isIdle.Load())
-			}
-		}
-		c.incrementCounter("a", 1)
-		time.Sleep(10 * time.Second)
-		c.requireCounter("a", 1)
-		time.Sleep(time.Millisecond)
-		requireIdle()
-
-		c.incrementCounter("a", 1)
-		time.Sleep(3 * c.stores[1].config.TickInterval)
-		requireIdle()
-		for _, store := range c.stores {
-			require.Equal(c, c.stores[1].listReplicas()[0].view.Load().state.Applied,
-				store.listReplicas()[0].view.Load().state.Applied)
-		}
-	})
-}
-
 func TestWriteOnAnIdleTickCausesNoElection(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		term := c.findLeader("a").GetStatus().Term

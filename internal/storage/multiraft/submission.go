@@ -33,6 +33,7 @@ type submission struct {
 
 // readRound is one ReadIndex request and the barriers that were queued before it.
 type readRound struct {
+	sequence uint64
 	// requestContext includes the term, because Raft may carry a request over to a later one.
 	requestContext []byte
 	// index is zero until a quorum has confirmed the leadership.
@@ -57,6 +58,8 @@ type leadership struct {
 	queuedReads  []*submission
 	readRounds   []readRound
 	readSequence uint64
+	// checkedMark is the work that had started at the last tick or progress check.
+	checkedMark progressMark
 
 	// cancelTasks is nil until the leader has applied an entry of its term.
 	cancelTasks context.CancelFunc
@@ -91,7 +94,7 @@ func (r *replica) acceptSubmissions(submissions []*submission) {
 	var batch []*submission
 	batchBytes, isReplicated := 0, len(submissions) > 0 && r.isReplicated()
 	for _, submitted := range submissions {
-		r.markRequested()
+		r.trackSubmission(submitted)
 		switch {
 		case len(submitted.operations) == 0:
 			r.leadership.queuedReads = append(r.leadership.queuedReads, submitted)
@@ -173,7 +176,9 @@ func (r *replica) startReadRound() {
 	}
 	l.readSequence++
 	requestContext := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.readSequence)
-	l.readRounds = append(l.readRounds, readRound{requestContext: requestContext, barriers: l.queuedReads})
+	l.readRounds = append(l.readRounds, readRound{
+		sequence: l.readSequence, requestContext: requestContext, barriers: l.queuedReads,
+	})
 	l.queuedReads = nil
 	r.raft.ReadIndex(requestContext)
 }

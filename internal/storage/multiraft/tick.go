@@ -10,19 +10,20 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// A shard without requests becomes idle: its replicas receive only every idleTickDivisor-th tick,
-// so heartbeats and election timeouts slow down together. Any request restores the normal rate.
+// A shard is idle unless it has just had an election, a change of its replicas or a suspicion. Its replicas then receive
+// at most every idleTickDivisor-th tick, so heartbeats and election timeouts slow down together. Requests leave it idle,
+// because their callers notice a failed leader sooner than heartbeats would (failover.go). The leader only checks on
+// each tick that its followers keep up, and ticks Raft while they do not.
 const (
 	idleTickDivisor = 30
 	// maxIdlePeriod is the longest interval between two ticks of a replica, in rounds of idleTickDivisor ticks.
 	maxIdlePeriod = 10
-	// maxTicksToIdle is how long a shard stays active after a burst of requests, and eventTicksToIdle
-	// after an election, a change of its replicas or a wake-up, which can affect all shards at once.
-	maxTicksToIdle   = 20
+	// eventTicksToIdle is how long a shard stays active after its last event, once its followers keep up.
 	eventTicksToIdle = 3
 	// stalledDiskTicks is how long a log write may take before a leader hands over.
 	stalledDiskTicks = 10
@@ -56,12 +57,15 @@ func (s *Store) runTicker() {
 	}
 }
 
-// tickActiveReplicas reports whether there are any.
+// tickActiveReplicas reports whether any replica is active or awaits its followers.
 func (s *Store) tickActiveReplicas() (hasAny bool) {
 	for _, r := range s.listReplicas() {
 		if !r.isIdle.Load() {
 			hasAny = true
 			r.enqueueTick()
+		} else if r.awaitsFollowers.Load() {
+			hasAny = true
+			r.updateInbox(func(queued *inbox) { queued.hasProgressCheck = true })
 		}
 	}
 	return hasAny
@@ -155,24 +159,55 @@ func (r *replica) isResponsive(id shard.ReplicaID) bool {
 	return r.tickCount < r.getPeer(id).responsiveUntilTick
 }
 
+// progressMark is the last entry and the last read round that a leader has started.
+type progressMark struct{ index, readSequence uint64 }
+
+// hasCompleted reports whether the leader has released the reads and applied the entries up to mark, and no follower
+// that may be running lacks those entries.
+func (r *replica) hasCompleted(mark progressMark) bool {
+	rounds := r.leadership.readRounds
+	isComplete := r.state.Applied.Index >= mark.index && (len(rounds) == 0 || rounds[0].sequence > mark.readSequence)
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if follower := shard.ReplicaID(id); progress.Match < mark.index {
+			isComplete = isComplete && !r.isResponsive(follower) && !r.store.isAlive(r.findNode(follower))
+		}
+	})
+	return isComplete
+}
+
+// checkProgress replaces the tick of an idle leader. Raft needs ticks only to repeat messages and to notice the loss of
+// its quorum.
+func (r *replica) checkProgress() {
+	switch {
+	case r.leadership == nil:
+		r.awaitsFollowers.Store(false)
+	case r.hasCompleted(r.leadership.checkedMark):
+		r.inspectFollowers()
+	default:
+		coverage.Mark("idle leader ticked for a late follower")
+		r.handleTick()
+	}
+}
+
 // inspectFollowers updates what the leader derives from its followers' progress.
 func (r *replica) inspectFollowers() {
-	// r.last lacks the entries that were proposed in this iteration.
-	isSettled := r.state.Applied == r.last && len(r.leadership.proposed)+len(r.leadership.readRounds) == 0 &&
-		r.raft.BasicStatus().LeadTransferee == 0
+	l := r.leadership
+	checked := l.checkedMark
+	isOnTime := r.hasCompleted(checked) && r.raft.BasicStatus().LeadTransferee == 0
+	l.checkedMark = progressMark{index: max(l.lastIndex, r.last.Index), readSequence: l.readSequence}
+	r.awaitsFollowers.Store(!r.hasCompleted(l.checkedMark))
 	r.replicatedIndex = r.last.Index
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
-		if progress.Match < r.last.Index {
+		if progress.Match < checked.index {
 			// If a full window of appends was lost, only an empty one gets the rejection that restarts them.
 			r.getPeer(shard.ReplicaID(id)).appendEnd = shard.Position{}
-			isSettled = isSettled && !r.store.isAlive(r.findNode(shard.ReplicaID(id)))
 		}
 	})
-	if isSettled {
+	if isOnTime {
 		r.ticksToIdle = max(r.ticksToIdle-1, 0)
 	}
-	r.setIdle(isSettled && r.ticksToIdle == 0)
+	r.setIdle(r.ticksToIdle == 0)
 	// A replica that needs a snapshot can serve nothing. It leads only to hand over its log, which
 	// may be the only one long enough to win an election.
 	if r.store.isDraining.Load() || r.needsSnapshot {
@@ -212,11 +247,20 @@ func (r *replica) markActive() {
 	r.setIdle(false)
 }
 
-// markRequested keeps the shard active for one more tick. In a large cluster most shards get a request every
-// few seconds, and each then causes one round of heartbeats instead of maxTicksToIdle.
-func (r *replica) markRequested() {
-	r.ticksToIdle = min(r.ticksToIdle+1, maxTicksToIdle)
-	r.setIdle(false)
+// trackSubmission wakes the shard for a split or a merge, whose followers must create or remove replicas.
+func (r *replica) trackSubmission(submitted *submission) {
+	r.awaitFollowers()
+	if commands := submitted.operations; len(commands) > 0 &&
+		(fsm.ChangesDescriptor(&commands[0]) || commands[0].Code == fsm.CodeFreeze) {
+		r.markActive()
+	}
+}
+
+// awaitFollowers starts the progress checks of a leader.
+func (r *replica) awaitFollowers() {
+	if !r.awaitsFollowers.Swap(true) {
+		core.Notify(r.store.activated)
+	}
 }
 
 func (r *replica) setIdle(isIdle bool) {
@@ -230,7 +274,7 @@ func (r *replica) trackActivity(received *message) {
 	switch {
 	case received.getType() == raftpb.MsgHeartbeatResp:
 	case received.getType() == raftpb.MsgAppResp:
-		r.setIdle(false)
+		r.awaitFollowers() // The sender may have returned with a short log.
 	case received.isFromLeader() && received.IsIdle && received.From == r.leaderID:
 		r.isIdle.Store(true)
 	default:
