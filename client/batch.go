@@ -91,9 +91,14 @@ func (b *Batch) Link(path, sha256 string, options *WriteOptions) {
 }
 
 // Copy adds a copy of source to path.
-func (b *Batch) Copy(source, path string) {
+func (b *Batch) Copy(source, path string) { b.CopyWithOptions(source, path, nil) }
+
+// CopyWithOptions is Copy with the options of Client.Copy.
+func (b *Batch) CopyWithOptions(source, path string, options *WriteOptions) {
+	write := newBatchWrite(wire.Copy, path, options)
+	write.Source, write.SHA256, write.isHashDeclared = source, "", false
 	b.hasCopy = true
-	b.addWrite(&batchWrite{PackedWrite: wire.PackedWrite{Kind: wire.Copy, Path: path, Source: source}})
+	b.addWrite(&write)
 }
 
 // Delete adds the removal of path.

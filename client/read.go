@@ -30,10 +30,6 @@ type File struct {
 	Metadata    map[string]string `json:"metadata,omitempty"`
 	// Headers holds what an S3 client has stored besides Metadata, such as "cache-control". Stat and Get omit it.
 	Headers map[string]string `json:"headers,omitempty"`
-	// Created is the time of the first save of a path that was overwritten since. Only List returns it.
-	Created time.Time `json:"created,omitzero"`
-	// RankTime is the Modified that a file had before its restore from the trash. Only List returns it.
-	RankTime time.Time `json:"rank_time,omitzero"`
 	// Latin1Headers names the attributes, such as "x-amz-meta-author", that an S3 client has stored in ISO 8859-1, and
 	// that the other fields hold in UTF-8. Stat and Get omit it.
 	Latin1Headers []string `json:"latin1_headers,omitempty"`
@@ -46,8 +42,7 @@ type ReadOptions struct {
 	Offset, Length int64
 	// IfMatch requires that the path has this SHA-256.
 	IfMatch string
-	// NeedsAllAttributes makes Reader.File what List returns for the version that is read. Nodes before disk format 4
-	// ignore it.
+	// NeedsAllAttributes makes Reader.File what List returns for the version that is read.
 	NeedsAllAttributes bool
 }
 

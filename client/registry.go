@@ -21,11 +21,8 @@ type Manifest struct {
 	Data      []byte
 
 	// Modified, if nonzero, makes PutManifest a restore. It is the modification time of the tags and of a manifest
-	// that is not stored yet, by which a retention rule ranks them. Their ages start with the call.
+	// that is not stored yet. For retention, their ages start with the call, and they do not count as created.
 	Modified time.Time
-	// EstimateSource, if not empty, means that Modified is only an upper bound for the tags, and names its origin in
-	// at most 64 bytes. The tags then displace only others with the same EstimateSource.
-	EstimateSource string
 	// KeepsExistingTags makes PutManifest fail with ErrPrecondition if one of its tags names another manifest.
 	KeepsExistingTags bool
 	// AbsentChildren are digests that an index may list although the repository lacks them.
@@ -72,9 +69,6 @@ func (c *Client) PutManifest(ctx context.Context, repository string, manifest Ma
 	header := http.Header{"Content-Type": {manifest.MediaType}}
 	if !manifest.Modified.IsZero() {
 		header.Set(wire.ModifiedHeader, manifest.Modified.Format(time.RFC3339Nano))
-	}
-	if manifest.EstimateSource != "" {
-		header.Set(wire.EstimatedTimeHeader, manifest.EstimateSource)
 	}
 	if manifest.ReferrerMark != "" {
 		header.Set(wire.ReferrerMarkHeader, manifest.ReferrerMark)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -29,12 +28,10 @@ type WriteOptions struct {
 	ContentType string
 	// Metadata names are case-insensitive and are returned in lower case.
 	Metadata map[string]string
-	// Modified, Created and Headers, unless zero, restore those fields of a File. Created needs Modified, and Headers
-	// the admin grant.
-	Modified, Created time.Time
-	// RankTime restores that field of a File, and needs Modified.
-	RankTime time.Time
-	Headers  map[string]string
+	// Modified, unless zero, restores that field of a File. The save then does not count as a creation for retention.
+	Modified time.Time
+	// Headers restores that field of a File, and needs the admin grant.
+	Headers map[string]string
 	// IfMatch requires that the path has this SHA-256, or for "*" that it exists.
 	IfMatch string
 	// IfNoneMatch requires that the path lacks this SHA-256, or for "*" that it does not exist.
@@ -158,12 +155,6 @@ func setRestoredAttributes(header http.Header, options *WriteOptions) {
 func formatRestoredAttributes(options *WriteOptions) (modified, headers string) {
 	if !options.Modified.IsZero() {
 		modified = options.Modified.Format(time.RFC3339Nano)
-	}
-	if created := cmp.Or(options.Created, options.RankTime); !created.IsZero() {
-		modified = created.Format(time.RFC3339Nano) + "/" + modified
-	}
-	if !options.RankTime.IsZero() {
-		modified += "/" + options.RankTime.Format(time.RFC3339Nano)
 	}
 	stored := url.Values{}
 	for name, value := range options.Headers {

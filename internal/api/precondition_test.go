@@ -12,7 +12,7 @@ import (
 
 func TestDateConditionsNoticeARestoreFromABackup(t *testing.T) {
 	saved := time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
-	file := &core.File{Modified: core.NewTimestamp(saved), Restored: core.NewTimestamp(saved.Add(2 * time.Hour))}
+	file := &core.File{Modified: core.NewTimestamp(saved), LastWrite: core.NewTimestamp(saved.Add(2 * time.Hour))}
 	for offset, isModified := range map[time.Duration]bool{-time.Hour: true, 0: false, time.Hour: true, 2 * time.Hour: false} {
 		date := []string{saved.Add(offset).Format(http.TimeFormat)}
 		require.Equal(t, isModified, CheckReadConditions(http.Header{"If-Modified-Since": date}, file) == nil, offset)

@@ -570,8 +570,8 @@ func (z Failure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *File) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, string(z.Path))
 	o = msgp.AppendBytes(o, (z.Fingerprint)[:])
 	o = msgp.AppendInt64(o, z.Size)
@@ -586,9 +586,10 @@ func (z *File) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsTemporary)
 	o = msgp.AppendInt64(o, int64(z.LastRead))
 	o = msgp.AppendInt64(o, int64(z.Created))
-	o = msgp.AppendInt64(o, int64(z.Restored))
+	o = msgp.AppendInt64(o, int64(z.LastWrite))
 	o = msgp.AppendBool(o, z.IsFromTrash)
 	o = msgp.AppendInt64(o, int64(z.RankTime))
+	o = msgp.AppendBool(o, z.HasCreation)
 	return
 }
 
@@ -701,10 +702,10 @@ func (z *File) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0006 int64
 			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Restored")
+				err = msgp.WrapError(err, "LastWrite")
 				return
 			}
-			z.Restored = Timestamp(zb0006)
+			z.LastWrite = Timestamp(zb0006)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -729,6 +730,14 @@ func (z *File) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasCreation, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasCreation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -743,7 +752,7 @@ func (z *File) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *File) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Path)) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + z.Attributes.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(string(z.Path)) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + z.Attributes.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -1390,8 +1399,8 @@ func (z Policies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, string(z.Prefix))
 	o = msgp.AppendDuration(o, z.MaxAge)
 	o = msgp.AppendBool(o, z.IsSinceRead)
@@ -1402,6 +1411,7 @@ func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.QuotaBytes)
 	o = msgp.AppendBool(o, z.IsImmutable)
 	o = msgp.AppendDuration(o, z.TrashAge)
+	o = msgp.AppendBool(o, z.IsPaused)
 	return
 }
 
@@ -1502,6 +1512,14 @@ func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPaused, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPaused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1516,7 +1534,7 @@ func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Policy) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Prefix)) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize
+	s = 1 + msgp.StringPrefixSize + len(string(z.Prefix)) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
@@ -1841,6 +1859,88 @@ func (z *RefID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RefID) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RetentionItem) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Created"
+	o = append(o, 0x83, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
+	o = msgp.AppendInt64(o, int64(z.Created))
+	// string "LastWrite"
+	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x57, 0x72, 0x69, 0x74, 0x65)
+	o = msgp.AppendInt64(o, int64(z.LastWrite))
+	// string "LastRead"
+	o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x52, 0x65, 0x61, 0x64)
+	o = msgp.AppendInt64(o, int64(z.LastRead))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RetentionItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Created":
+			{
+				var zb0002 int64
+				zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Created")
+					return
+				}
+				z.Created = Timestamp(zb0002)
+			}
+		case "LastWrite":
+			{
+				var zb0003 int64
+				zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LastWrite")
+					return
+				}
+				z.LastWrite = Timestamp(zb0003)
+			}
+		case "LastRead":
+			{
+				var zb0004 int64
+				zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LastRead")
+					return
+				}
+				z.LastRead = Timestamp(zb0004)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RetentionItem) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size
 	return
 }
 

@@ -51,24 +51,47 @@ type File struct {
 	IsTemporary bool
 	// LastRead is recorded only under a Policy with IsSinceRead, and to its GetReadResolution.
 	LastRead Timestamp
-	// Created, if nonzero, is the Modified of the path's first version since it was last absent.
+	// Created is the input of GetCreated. Zero stands for Modified.
 	Created Timestamp
-	// Restored, if nonzero, is when the link was written with an earlier Modified, by the clock of the shard's leader.
-	Restored Timestamp
+	// LastWrite, if nonzero, is the time of a write that has left an earlier Modified.
+	LastWrite Timestamp
 	// IsFromTrash marks the result of a restore from the trash.
 	IsFromTrash bool
-	// RankTime, if nonzero, is the Modified that a file had before its restore from the trash.
+	// RankTime is set only by the commands of Version4, in a file that was restored.
 	RankTime Timestamp
+	// HasCreation means that Created holds although LastWrite is set. Version4 set that for a restore too.
+	HasCreation bool
 }
 
-// GetRankTime returns the time of the last write by which Policy.KeepLastCount ranks the file.
-func (f *File) GetRankTime() Timestamp { return cmp.Or(f.RankTime, f.Modified) }
+// NeverCreated is the File.Created of a link that a restore has written. As the lowest time, it also survives the
+// overwrites of Version4.
+const NeverCreated Timestamp = 1
 
-// GetFirstWrite returns the time since which the path has existed.
-func (f *File) GetFirstWrite() Timestamp { return cmp.Or(f.Created, f.GetRankTime()) }
+// GetCreated returns RetentionItem.Created: the time of a client's first write since the path was absent or, for a
+// hidden path, of its last.
+func (f *File) GetCreated() Timestamp {
+	mayBeRestored := f.LastWrite != 0 && !f.HasCreation || f.RankTime != 0 || f.IsFromTrash
+	if mayBeRestored || f.Created == NeverCreated {
+		return 0
+	}
+	return cmp.Or(f.Created, f.Modified)
+}
 
-// GetLastWrite returns the time of the save or the restore, at which the file's age starts.
-func (f *File) GetLastWrite() Timestamp { return max(f.Modified, f.Restored) }
+// SetCreated sets the result of GetCreated. It requires Version5, and the final values of Modified and LastWrite.
+func (f *File) SetCreated(created Timestamp) {
+	f.Created, f.RankTime, f.HasCreation = cmp.Or(created, NeverCreated), 0, created != 0 && f.LastWrite != 0
+	if created == f.Modified {
+		f.Created = 0
+	}
+}
+
+// GetLastWrite returns the time of the last write, restore or renewal, at which the file's age starts.
+func (f *File) GetLastWrite() Timestamp { return max(f.Modified, f.LastWrite) }
+
+// GetRetentionItem returns the times that a retention rule reads.
+func (f *File) GetRetentionItem() RetentionItem {
+	return RetentionItem{Created: f.GetCreated(), LastWrite: f.GetLastWrite(), LastRead: f.LastRead}
+}
 
 // GetLastUse returns the time of the file's write or of its last recorded read.
 func (f *File) GetLastUse() Timestamp { return max(f.GetLastWrite(), f.LastRead) }

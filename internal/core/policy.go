@@ -10,19 +10,6 @@ import (
 //msgp:vartuple Policy PolicyVersion
 //msgp:ignore Protection
 
-const (
-	// MaxKeepLastCount limits Policy.KeepLastCount.
-	MaxKeepLastCount = 1000
-	// MaxRankedSkew is how far in the future a write may be dated, and still count for Policy.KeepLastCount. A later
-	// one is from a clock that ran ahead, and would outrank every write until that date.
-	MaxRankedSkew = time.Minute
-
-	// A file's reads are recorded about readRecordsPerMaxAge times within Policy.MaxAge, and at least
-	// once per maxReadResolution.
-	readRecordsPerMaxAge = 10
-	maxReadResolution    = time.Hour
-)
-
 // Policy holds the retention rule, the quota and the protection of the files and repositories under
 // Prefix. A zero field sets nothing.
 type Policy struct {
@@ -32,7 +19,7 @@ type Policy struct {
 	MaxAge time.Duration
 	// IsSinceRead measures the age from the last read or write, instead of the last write.
 	IsSinceRead bool
-	// KeepLastCount exempts that many of the newest directories under Prefix, or tags of a repository.
+	// KeepLastCount keeps each item until that many of its siblings were created after its last write (retention.go).
 	KeepLastCount int
 	// IsUntaggedOnly limits the rule to images without a tag.
 	IsUntaggedOnly bool
@@ -48,6 +35,10 @@ type Policy struct {
 	IsImmutable bool
 	// TrashAge is how long a deleted or overwritten link can be restored.
 	TrashAge time.Duration
+
+	// IsPaused keeps the retention rule from deleting. It still takes precedence over the rules of shorter prefixes,
+	// and reads are still recorded.
+	IsPaused bool
 }
 
 // HasRetention reports whether p has a retention rule.
@@ -58,19 +49,6 @@ func (p *Policy) HasQuota() bool { return p.QuotaBytes > 0 }
 
 // HasProtection reports whether p makes its prefix immutable or gives it a trash.
 func (p *Policy) HasProtection() bool { return p.IsImmutable || p.TrashAge > 0 }
-
-// GetReadResolution returns the time after a file's last use during which a read is not recorded.
-func (p *Policy) GetReadResolution() time.Duration {
-	return min(p.MaxAge/readRecordsPerMaxAge, maxReadResolution)
-}
-
-// ComputeExpiry returns the time at which file reaches MaxAge.
-func (p *Policy) ComputeExpiry(file *File) Timestamp {
-	if !p.IsSinceRead {
-		return file.GetLastWrite().Add(p.MaxAge)
-	}
-	return max(file.GetLastUse(), p.ReadsRecordedSince).Add(p.GetReadResolution()).Add(p.MaxAge)
-}
 
 // Policies is a set of policies, sorted by their distinct prefixes.
 type Policies []Policy

@@ -1,19 +1,18 @@
-# A restore kept the earlier rank of an identical tag (fixed), image or file (open)
+# A restore kept the earlier rank of an identical tag, image or file
 
 - **Found by:** A model's independent test of the fixes to restores, for tags. Files and untagged images followed from the code, and
   reproduced. The release of disk format 3 behaves the same.
 - **Symptom:** A primary saves an item again, unchanged. After the restore of its backup into a standby that has the item,
   `--keep-last` there ranks it by its earlier save, and can delete it although it is the backup's newest.
 - **Cause:** A restore did not write what the cluster had in the same version.
-- **Fix:** A tag [keeps its rank and adds the backup's](../../docs/internals/policies.md#ranks-after-a-restore), by a write that is conditional
+- **First fix:** A tag keeps its rank and adds the backup's, by a write that is conditional
   on its version, and is kept by either. The namespace compares two tags by their digests alone, so that this needs no trash entry and
   works under immutability.
 - **Cost:** One push of a manifest for each tag that the cluster has. Up to N more tags stay for each order. Two scripts of the
   independent tests expected exactly N, and find those and more.
-- **Open:** A file or an untagged image has one rank, and keeps the cluster's. The backup still has what retention then deletes.
-- **Tests:** `repushed_tag_test.go`, `identical_tag_test.go`, `TestRaiseOfATagsRankKeepsAConcurrentPush`, and `TestRestoresMatchModel`, whose
-  backups now have repeated saves, and which compares the listed times with the true order in each round.
-  `TestRestoreKeepsTheBackupsNewestFile` is expected to fail.
+- **Fix:** That left files and untagged images, which had one rank. [One cutoff](../retention-cutoff.md) replaced all ranks.
+- **Tests:** `TestRestoreKeepsTheBackupsNewestFile`, `TestRestoreKeepsTheNewestUntaggedImageOfBothClusters`,
+  `TestLaterCopiesInABackupDisplaceNothing` and `TestRestoresMatchModel`.
 
 | Failed attempt | Result of an independent test |
 |---|---|

@@ -90,6 +90,30 @@ func TestRetentionKeepsReadAndNewestFiles(t *testing.T) {
 	}
 }
 
+func TestRestorePausesRetentionUntilItIsResumed(t *testing.T) {
+	t.Parallel()
+	cluster, target := testcluster.Start(t, testcluster.Config{NodeCount: 3}), t.TempDir()
+	runLine := newLineRunner(t, cluster)
+	runLine("put - builds/1/log")
+	runLine("retention set builds/ 1s --keep-last 1")
+	runLine("backup create " + target)
+	require.Contains(t, runLine("backup restore --json "+target), `"paused_rules":["builds/"]`)
+	runLine("put - builds/2/log")
+	time.Sleep(time.Second) // the age of the rule
+	require.Regexp(t, `"builds/" +1s +--keep-last 1 +paused`, runLine("retention ls"))
+	require.Contains(t, runLine("retention resume --dry-run builds/"), `"builds/1/log"`)
+	require.Regexp(t, `Retention +1 rule PAUSED .*retention resume`, runLine("status"))
+	runLine("stat builds/1/log")
+
+	require.Contains(t, runLine("retention resume builds/"), "active")
+	for deadline := time.Now().Add(testcluster.WaitTimeout); strings.Contains(runLine("ls -r builds/"), "builds/1/"); {
+		require.True(t, time.Now().Before(deadline), "the resumed rule deleted nothing")
+		time.Sleep(500 * time.Millisecond)
+	}
+	require.NotContains(t, runLine("status"), "PAUSED")
+	require.Contains(t, runLine("retention pause builds/2/"), "paused")
+}
+
 // newLineRunner returns a function that runs a command line, requires its success and returns its output.
 func newLineRunner(t *testing.T, cluster *testcluster.Cluster) func(line string) string {
 	return func(line string) string {

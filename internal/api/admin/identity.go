@@ -11,6 +11,5 @@ import (
 // identifyCluster needs no token, because its caller does not know yet whom it would send the token to.
 func (h *Handler) identifyCluster(*http.Request) (any, error) {
 	hash := sha256.Sum256([]byte(h.config.Router.Endpoint().Cluster().String()))
-	identity := schema.ClusterIdentity{IDHash: hex.EncodeToString(hash[:])}
-	return schema.ClusterDescription{ClusterIdentity: identity, CanRaiseRanks: true}, nil
+	return schema.ClusterIdentity{IDHash: hex.EncodeToString(hash[:])}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,7 +20,8 @@ import (
 const maxPreviewExamples = 20
 
 func parseRule(r *http.Request) (core.Policy, error) {
-	if err := checkParameters(r, "prefix", "max_age", "since_read", "keep_last", "untagged", "files_only"); err != nil {
+	err := checkParameters(r, "prefix", "max_age", "since_read", "keep_last", "untagged", "files_only", "paused")
+	if err != nil {
 		return core.Policy{}, err
 	}
 	prefix, prefixErr := parsePolicyPrefix(r)
@@ -27,6 +29,7 @@ func parseRule(r *http.Request) (core.Policy, error) {
 	isSinceRead, sinceReadErr := parseFlag(r, "since_read")
 	isUntaggedOnly, untaggedErr := parseFlag(r, "untagged")
 	isFilesOnly, filesOnlyErr := parseFlag(r, "files_only")
+	isPaused, pausedErr := parseFlag(r, "paused")
 	if isUntaggedOnly && isFilesOnly {
 		return core.Policy{}, fmt.Errorf("%w: untagged and files_only exclude each other", core.ErrInvalid)
 	}
@@ -38,12 +41,22 @@ func parseRule(r *http.Request) (core.Policy, error) {
 	}
 	return core.Policy{
 		Prefix: prefix, MaxAge: maxAge, IsSinceRead: isSinceRead, KeepLastCount: keepLastCount,
-		IsUntaggedOnly: isUntaggedOnly, CoversImages: !isFilesOnly,
-	}, cmp.Or(prefixErr, ageErr, sinceReadErr, untaggedErr, filesOnlyErr)
+		IsUntaggedOnly: isUntaggedOnly, CoversImages: !isFilesOnly, IsPaused: isPaused,
+	}, cmp.Or(prefixErr, ageErr, sinceReadErr, untaggedErr, filesOnlyErr, pausedErr)
+}
+
+// pauseFeature names the pause in core.ErrVersionInactive. The nodes of core.Version4 would ignore it.
+const pauseFeature = "a paused retention rule"
+
+func (h *Handler) getVersion() core.ClusterVersion {
+	return h.config.Router.Endpoint().Versions().GetActive()
 }
 
 func (h *Handler) setRule(r *http.Request) (any, error) {
 	rule, err := parseRule(r)
+	if err == nil && rule.IsPaused {
+		err = h.getVersion().Require(core.Version5, pauseFeature)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -52,26 +65,57 @@ func (h *Handler) setRule(r *http.Request) (any, error) {
 
 func (h *Handler) listRules(r *http.Request) (any, error) {
 	rules, err := h.listPolicies(r.Context(), (*core.Policy).HasRetention)
+	return h.describeRules(rules), err
+}
+
+func (h *Handler) describeRules(rules core.Policies) schema.RuleList {
 	list := schema.RuleList{Rules: []schema.Rule{}}
 	for _, rule := range rules {
 		list.Rules = append(list.Rules, schema.Rule{
 			Prefix: string(rule.Prefix), MaxAge: model.Duration(rule.MaxAge).String(), SinceRead: rule.IsSinceRead,
 			KeepLast: rule.KeepLastCount, Untagged: rule.IsUntaggedOnly, FilesOnly: !rule.CoversImages,
+			Paused: rule.IsPaused, AwaitsUpgrade: rule.CheckVersion(h.getVersion()) != nil,
 		})
 	}
-	return list, err
+	return list
 }
 
-func (h *Handler) checkRuleRemoval(r *http.Request) (any, error) {
-	prefix, err := parsePolicyPrefix(r)
-	if err == nil {
-		err = h.config.Mirror.Refresh(r.Context())
+// listInactiveRules returns the rules that delete nothing, by the node's copy of the policies.
+func (h *Handler) listInactiveRules() []schema.Rule {
+	return h.describeRules(h.config.Mirror.ListPolicies().Select(func(policy *core.Policy) bool {
+		return policy.HasRetention() && !policy.IsRuleActive(h.getVersion())
+	})).Rules
+}
+
+func (h *Handler) pauseRules(r *http.Request) (any, error)  { return h.setRulePause(r, true) }
+func (h *Handler) resumeRules(r *http.Request) (any, error) { return h.setRulePause(r, false) }
+
+// setRulePause returns the rules that it applies to, including those that had the state already.
+func (h *Handler) setRulePause(r *http.Request, isPaused bool) (any, error) {
+	prefix, prefixErr := parsePolicyPrefix(r)
+	if err := cmp.Or(prefixErr, checkParameters(r, "prefix")); err != nil {
+		return nil, err
 	}
-	return schema.RuleRemoval{Removed: h.config.Mirror.IsRuleRemoved(prefix)}, err
+	isTarget := func(policy *core.Policy) bool { return control.IsPauseTarget(policy, prefix, isPaused) }
+	rules, err := h.listPolicies(r.Context(), isTarget)
+	if err != nil || !slices.ContainsFunc(rules, func(rule core.Policy) bool { return rule.IsPaused != isPaused }) {
+		return h.describeRules(rules), err
+	}
+	if err := h.getVersion().Require(core.Version5, pauseFeature); err != nil {
+		return nil, err
+	}
+	if err := h.config.Control.SetRulePause(r.Context(), prefix, isPaused); err != nil {
+		return nil, err
+	}
+	rules, err = h.listPolicies(r.Context(), isTarget)
+	return h.describeRules(rules), err
 }
 
 func (h *Handler) previewRule(r *http.Request) (any, error) {
 	rule, err := parseRule(r)
+	if err == nil {
+		err = rule.CheckVersion(h.getVersion())
+	}
 	if err == nil {
 		err = h.config.Mirror.Refresh(r.Context())
 	}
@@ -84,9 +128,7 @@ func (h *Handler) previewRule(r *http.Request) (any, error) {
 	}
 	preview := schema.RulePreview{Examples: []string{}}
 	rule = h.config.Mirror.PreviewPolicy(control.RetentionPart, rule, now)
-	scan := retention.Scan{
-		Namespace: h.namespace, Policies: h.config.Mirror.ListPolicies(), Rule: rule, Now: now, IsPreview: true,
-	}
+	scan := retention.Scan{Namespace: h.namespace, Policies: h.config.Mirror.ListPolicies(), Rule: rule, Now: now}
 	for files, err := range scan.FindExpired(r.Context(), "", "") {
 		if err != nil {
 			return nil, err

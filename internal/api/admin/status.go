@@ -36,7 +36,7 @@ func (h *Handler) getStatus(r *http.Request) (any, error) {
 	if hasNewLeader && core.Sleep(ctx, measurementDelay) {
 		built, _ = h.buildProbedStatus(ctx, h.config.Control.CollectSurvey(ctx), probes)
 	}
-	built.TrashBytes = h.measureTrash(ctx)
+	built.TrashBytes, built.InactiveRules = h.measureTrash(ctx), h.listInactiveRules()
 	built.Summary = summary.ListFigures(&built.Status)
 	return built.Status, nil
 }

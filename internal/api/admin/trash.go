@@ -95,11 +95,11 @@ func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
 	ctx := volume.MarkTrashRestore(r.Context())
 	target := volume.Target{
 		Path: file.Path, Attributes: file.Attributes, Precondition: core.Precondition{MustNotExist: needsAbsence},
-		Created: file.GetFirstWrite(), FallbackTrashAge: fallbackTrashAge,
+		Created: core.NeverCreated, FallbackTrashAge: fallbackTrashAge,
 	}
 	switch current, err := h.resolveStored(ctx, file.Path); {
 	case errors.Is(err, core.ErrNotFound):
-		target.Modified = file.GetRankTime()
+		target.Modified = cmp.Or(file.RankTime, file.Modified) // The nodes of core.Version4 rank a file by it.
 	case err != nil:
 		return nil, err
 	case oci.MayRollBack(current):

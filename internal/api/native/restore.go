@@ -40,22 +40,21 @@ func (a restoredAttributes) amendTarget(target *volume.Target, token *auth.Token
 	return nil
 }
 
-// amendTimes accepts "MODIFIED" and "CREATED/MODIFIED[/RANK]". They need no grant, because the age starts at the
-// restore.
+// amendTimes accepts "MODIFIED", and "CREATED/MODIFIED[/RANK]" of which only MODIFIED counts. It needs no grant, because
+// retention reads none of these times.
 func (a restoredAttributes) amendTimes(target *volume.Target) error {
 	if a.modified == "" {
 		return nil
 	}
 	texts := strings.SplitN(a.modified, "/", 3)
-	fields := []*core.Timestamp{&target.Created, &target.Modified, &target.RankTime}
-	if len(texts) == 1 {
-		fields = fields[1:]
-	}
 	for index, text := range texts {
 		parsed, err := time.Parse(time.RFC3339, text)
-		if *fields[index] = core.NewTimestamp(parsed); err != nil || *fields[index] <= 0 {
+		if err != nil || core.NewTimestamp(parsed) <= 0 {
 			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970",
 				core.ErrInvalid, wire.ModifiedHeader, text)
+		}
+		if index == min(1, len(texts)-1) {
+			target.Modified, target.Created = core.NewTimestamp(parsed), core.NeverCreated
 		}
 	}
 	return nil

@@ -168,7 +168,7 @@ func (g generation) commitManifest(ctx context.Context, previous, intent core.Fi
 	if g.manifest.isFromTrash {
 		target.Attributes.Metadata[keyMayRollBack] = "true"
 	}
-	target.Modified = g.manifest.restoredTime
+	g.manifest.setRestoredTimes(&target)
 	return g.linkContent(ctx, target, intent)
 }
 
@@ -326,7 +326,7 @@ func (g generation) runWithIntent(ctx context.Context, change func(intent core.F
 // abortIntent resolves an intent whose change may still apply. A delete that applied afterwards
 // would leave owned paths that nothing names.
 func (g generation) abortIntent(ctx context.Context, intent core.File) error {
-	switch file, err := g.fenceDeletes(ctx, g.manifest.digest, renewal{keepsRank: true}); {
+	switch file, err := g.fenceDeletes(ctx, g.manifest.digest, renewal{cause: causeFence}); {
 	case errors.Is(err, core.ErrContentMissing):
 		// A lost manifest cannot be rewritten, so its intent stays until it is restored or deleted.
 		if file.Attributes.Metadata[keyGeneration] == g.id {

@@ -127,14 +127,7 @@ func (r repository) describeImage(ctx context.Context, node *manifestNode) (sche
 		ReferrerMark: file.Attributes.Metadata[keyIsReferrer],
 	}
 	for _, tag := range node.tags {
-		described := schema.Tag{Name: tag.name, Modified: tag.file.Modified.Time(), EstimateSource: tag.rank.source}
-		if tag.rank.exact != 0 && tag.rank.estimate != 0 {
-			described.EstimatedTime = tag.rank.estimate.Time()
-		}
-		if tag.rank.laterPush != 0 {
-			described.LaterPush = tag.rank.laterPush.Time()
-		}
-		image.Tags = append(image.Tags, described)
+		image.Tags = append(image.Tags, schema.Tag{Name: tag.name, Modified: tag.file.Modified.Time()})
 	}
 	for _, parent := range node.parents {
 		image.Parents = append(image.Parents, parent.digest.String())

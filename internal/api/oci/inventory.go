@@ -46,9 +46,8 @@ type manifestNode struct {
 	referrerTags      []*tagNode
 	// subjectDigest is set even if the inventory lacks that manifest.
 	subjectDigest digest.Digest
-	// referrerMark is the manifest's keyIsReferrer. role follows from it, or else from inferRole.
-	referrerMark string
-	role         manifestRole
+	// role follows from the manifest's keyIsReferrer, or else from inferRole.
+	role manifestRole
 	// hasUnknownChildren marks an index of disk format 1 whose bytes are lost.
 	hasUnknownChildren bool
 	// isNeededByTrash is set by markTrashDependencies.
@@ -65,7 +64,6 @@ type tagNode struct {
 	// subjectDigest is the result of parseSubject. subject is set if the inventory has that manifest.
 	subjectDigest digest.Digest
 	subject       *manifestNode
-	rank          tagRank
 }
 
 // loadInventory adds the inventory to memory.
@@ -125,7 +123,9 @@ func splitPath(path core.Path) (directory, name string) {
 func (graph inventory) addFile(file core.File) {
 	directory, name := splitPath(file.Path)
 	ownerDigest, mark := getDigest(file), file.Attributes.Metadata[keyIsReferrer]
-	rank := parseTagRank(file.Modified, file.Attributes.Metadata)
+	if file.Attributes.Metadata[keyEstimateSource] != "" {
+		file.Created = core.NeverCreated
+	}
 	file.Attributes = core.Attributes{}
 	if directory == "tags" && graph[ownerDigest] == nil {
 		// A tag that has moved to a new manifest during the listing must not be missing from it.
@@ -133,9 +133,7 @@ func (graph inventory) addFile(file core.File) {
 	}
 	switch owner := graph[ownerDigest]; {
 	case directory == "manifests":
-		graph[ownerDigest] = &manifestNode{
-			digest: ownerDigest, file: file, referrerMark: mark, role: rolesByReferrerMark[mark],
-		}
+		graph[ownerDigest] = &manifestNode{digest: ownerDigest, file: file, role: rolesByReferrerMark[mark]}
 	case directory == "removed" && owner == nil:
 		graph[ownerDigest] = &manifestNode{digest: ownerDigest, isRemoved: true}
 	case owner == nil: // It was deleted, or pushed during the listing.
@@ -148,7 +146,6 @@ func (graph inventory) addFile(file core.File) {
 		}
 	case directory == "tags":
 		tag := &tagNode{name: name, file: file, manifest: owner, subjectDigest: parseSubject(name, ownerDigest)}
-		tag.rank = rank
 		owner.tags, owner.isRemoved = append(owner.tags, tag), false
 		if tag.subject = graph[tag.subjectDigest]; tag.subject != nil {
 			tag.subject.referrerTags = append(tag.subject.referrerTags, tag)

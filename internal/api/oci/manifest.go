@@ -35,11 +35,9 @@ type manifest struct {
 	// An item of unknown media type is in both until classifyItems has looked it up.
 	children, indexedBlobs []imagespec.Descriptor
 
-	// restoredTime, if nonzero, makes the push of the manifest a restore, which changes no rank under a retention
-	// rule. It is the modification time of the manifest if that is not stored yet.
+	// restoredTime, if nonzero, makes the push of the manifest a restore, which creates nothing under a retention rule.
+	// It is the modification time of the manifest if that is not stored yet.
 	restoredTime core.Timestamp
-	// estimateSource, if not empty, is the origin of restoredTime, which is then only an upper bound for the tags.
-	estimateSource string
 	// absentChildren may be missing from the repository. Disk format 1 permitted the delete of a listed manifest.
 	absentChildren []digest.Digest
 	// referrerMark, if not empty, is the keyIsReferrer of a new generation.

@@ -64,9 +64,9 @@ func (r repository) renewManifest(ctx context.Context, m *manifest) (generation,
 		return g, err
 	}
 	fenceDeletes := func(core.File) error {
-		cause := m.newRenewal()
-		cause.content = m.content
-		return g.checkLive(r.fenceDeletes(ctx, m.digest, cause))
+		change := m.newRenewal()
+		change.content = m.content
+		return g.checkLive(r.fenceDeletes(ctx, m.digest, change))
 	}
 	if len(missing) == 0 {
 		return g, fenceDeletes(core.File{})

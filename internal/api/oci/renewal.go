@@ -25,23 +25,43 @@ const (
 	optionalRenewalTimeout = time.Second
 )
 
-// renewal describes why a manifest is rewritten.
+// renewalCause decides which times of a manifest its rewrite changes, besides that of the last write.
+type renewalCause int
+
+const (
+	// causePush modifies the manifest, and creates it anew for core.Policy.KeepLastCount.
+	causePush renewalCause = iota
+	// causeRestore keeps the manifest from counting as created.
+	causeRestore
+	// causeFence changes no other time.
+	causeFence
+)
+
+// renewal describes a rewrite of a manifest.
 type renewal struct {
-	// keepsRank keeps the modification time, by which core.Policy.KeepLastCount ranks the manifest.
-	keepsRank bool
+	cause renewalCause
 	// tagPaths are the tags that the manifest gains or loses. If there are any, they decide keyIsReferrer.
 	tagPaths []core.Path
 	// content, if not nil, has the bytes of the manifest, which replace damaged replicas.
 	content []byte
 }
 
-func (m *manifest) newRenewal() renewal { return renewal{keepsRank: m.restoredTime != 0} }
+func (m *manifest) newRenewal() renewal {
+	if m.restoredTime != 0 {
+		return renewal{cause: causeRestore}
+	}
+	return renewal{cause: causePush}
+}
 
 // newTarget describes the version that follows the manifest in file.
 func (n renewal) newTarget(file core.File) volume.Target {
 	target := newRewriteTarget(file)
-	if !n.keepsRank {
+	switch n.cause {
+	case causePush:
 		target.Modified = 0
+	case causeRestore:
+		target.Created = core.NeverCreated
+	case causeFence:
 	}
 	if len(n.tagPaths) > 0 {
 		tags := batching.Map(n.tagPaths, func(tagPath core.Path) string { return path.Base(string(tagPath)) })
@@ -51,7 +71,7 @@ func (n renewal) newTarget(file core.File) volume.Target {
 }
 
 // isAppliedIn reports whether the write that replaced previous with current had the effect of n. One that keeps
-// the rank may be that of a restore, whose rollback spares only the manifests that other requests have written.
+// the modification time may be that of a restore, whose rollback spares only the manifests that other requests have written.
 func (n renewal) isAppliedIn(previous, current core.File) bool {
 	expectedMark := n.newTarget(current).Attributes.Metadata[keyIsReferrer]
 	return current.Attributes.Metadata[keyIsReferrer] == expectedMark && current.Modified > previous.Modified
@@ -59,13 +79,13 @@ func (n renewal) isAppliedIn(previous, current core.File) bool {
 
 // fenceDeletes rewrites a manifest. That fails every delete that has read it so far, confirms its bytes,
 // and restarts its age under a retention rule.
-func (r repository) fenceDeletes(ctx context.Context, manifestDigest digest.Digest, cause renewal) (core.File, error) {
+func (r repository) fenceDeletes(ctx context.Context, manifestDigest digest.Digest, change renewal) (core.File, error) {
 	file, err := r.statManifest(ctx, manifestDigest)
 	for err == nil {
-		if target := cause.newTarget(file); cause.content == nil {
+		if target := change.newTarget(file); change.content == nil {
 			err = r.linkContent(ctx, target, file)
 		} else {
-			body := bytes.NewReader(cause.content)
+			body := bytes.NewReader(change.content)
 			_, err = r.volume.Put(ctx, volume.PutRequest{Target: target, Body: body, Size: body.Size()})
 		}
 		if !errors.Is(err, core.ErrPrecondition) {
@@ -73,7 +93,7 @@ func (r repository) fenceDeletes(ctx context.Context, manifestDigest digest.Dige
 		}
 		// A version that another request has written since is an equally good fence.
 		previous := file
-		if file, err = r.statManifest(ctx, manifestDigest); cause.isAppliedIn(previous, file) {
+		if file, err = r.statManifest(ctx, manifestDigest); change.isAppliedIn(previous, file) {
 			break
 		}
 	}
@@ -83,8 +103,8 @@ func (r repository) fenceDeletes(ctx context.Context, manifestDigest digest.Dige
 func mayRollBack(link core.File) bool { return link.Attributes.Metadata[keyMayRollBack] != "" }
 
 // renewAfterHead restarts the age of the tag or manifest in link, because a client may skip its push after this HEAD.
-// Pulls send the same request, so the rank stays, and a failure is returned only if link is close to its expiry.
-// It returns core.ErrPrecondition if link is no longer current.
+// Pulls send the same request, so it creates nothing, and a failure is returned only if link is close to its
+// expiry. It returns core.ErrPrecondition if link is no longer current.
 func (c *call) renewAfterHead(ctx context.Context, link core.File) error {
 	policies := c.handler.config.Policies.ListPolicies()
 	if policies.FindProtection(link.Path).ImmutablePolicy != nil {

@@ -43,13 +43,8 @@ const (
 	// keyMayRollBack marks a manifest from the trash until a writer's HEAD has rewritten it. A restore that is refused
 	// deletes the manifests that no other request has written.
 	keyMayRollBack = "may-roll-back"
-	// keyEstimatedTime and keyEstimateSource hold the estimate of a tagRank. keyHasExactTime marks a tag with those
-	// whose modification time is its exact time.
-	keyEstimatedTime  = "estimated-time"
+	// keyEstimateSource marks a tag that core.Version4 has restored from a backup without times.
 	keyEstimateSource = "estimate-source"
-	keyHasExactTime   = "has-exact-time"
-	// keyLaterPushTime holds tagRank.laterPush.
-	keyLaterPushTime = "later-push-time"
 	// keyIsDeleting marks the version of a lease that a delete of its blob may replace.
 	keyIsDeleting = "is-deleting"
 )
@@ -121,8 +116,8 @@ func (r repository) saveLink(ctx context.Context, target volume.Target, source c
 	return result.File, err
 }
 
-// newRewriteTarget describes the next version of file, with the same modification time. Its save restarts the age
-// under a retention rule, and fails if file is no longer current.
+// newRewriteTarget describes the next version of file, with the same times of modification and creation. Its save
+// restarts the age under a retention rule, and fails if file is no longer current.
 func newRewriteTarget(file core.File) volume.Target {
 	target := volume.Target{
 		Path: file.Path, Attributes: file.Attributes, Modified: file.Modified,

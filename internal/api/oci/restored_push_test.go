@@ -29,9 +29,13 @@ func TestRestoredImagesDisplaceNoNewerOnes(t *testing.T) {
 		require.Equal(t, []bool{true, true}, []bool{stored.isStored(), deleted.isStored()})
 
 		require.NoError(t, image.applyRule(core.Policy{IsUntaggedOnly: true, KeepLastCount: 1}))
-		require.Equal(t, []bool{true, false, false}, []bool{newest.isStored(), stored.isStored(), deleted.isStored()})
+		require.Equal(t, []bool{true, true, true}, []bool{newest.isStored(), stored.isStored(), deleted.isStored()})
 		require.NoError(t, image.applyRule(core.Policy{KeepLastCount: 1}))
-		require.Equal(t, []string{"v2"}, image.listAllTags())
+		require.Equal(t, []string{"v1", "v2"}, image.listAllTags())
+		time.Sleep(time.Millisecond)
+		image.pushTag("v3")
+		require.NoError(t, image.applyRule(core.Policy{KeepLastCount: 1}))
+		require.Equal(t, []string{"v3"}, image.listAllTags())
 		image.requireStatus(400, "PUT", "/v2/app/manifests/v1", image.manifest, wire.ModifiedHeader, "yesterday")
 	})
 }

@@ -112,15 +112,15 @@ func (r repository) buildPlan(
 	return plan, nil
 }
 
-// confirmNewest returns errNewestChanged unless all of plan.newest still have their ranks. A manifest with a
-// later time may have gained a tag or a parent.
+// confirmNewest returns errNewestChanged unless all of plan.newest still count. A manifest with another time of
+// creation may have gained a tag or a parent.
 func (p *retentionPass) confirmNewest(ctx context.Context) error {
 	paths := batching.Map(p.plan.newest, func(file core.File) core.Path { return file.Path })
 	for index, current := range p.volume.StatAll(ctx, paths) {
 		if err := api.IgnoreNotFound(current.Err); err != nil {
 			return err
 		}
-		if current.Err != nil || p.rule.IsUntaggedOnly && current.File.Modified != p.plan.newest[index].Modified {
+		if current.Err != nil || p.rule.IsUntaggedOnly && current.File.GetCreated() != p.plan.newest[index].GetCreated() {
 			return errNewestChanged
 		}
 	}

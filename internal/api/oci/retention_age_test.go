@@ -61,7 +61,7 @@ func (i testImage) formatReferrerTag(suffix string) string {
 	return "sha256-" + digest.FromBytes(i.manifest).Encoded() + suffix
 }
 
-func TestWriterHeadRestartsTheAgeAndKeepsTheRank(t *testing.T) {
+func TestWriterHeadRestartsTheAgeAndCreatesNothing(t *testing.T) {
 	runWithImage(t, func(t *testing.T, image testImage) {
 		rule, untagged := core.Policy{KeepLastCount: 1}, image.withLabel("untagged", nil)
 		image.setRule(rule)
@@ -83,8 +83,14 @@ func TestWriterHeadRestartsTheAgeAndKeepsTheRank(t *testing.T) {
 		failing, _ := image.withInterruption(0, crashNode)
 		failing.requireStatus(503, "HEAD", "/v2/app/manifests/pushed", nil)
 		image.applyRuleNow(rule, nil)
-		require.Equal(t, []string{"newest"}, image.listAllTags())
+		require.Equal(t, []string{"newest", "pushed"}, image.listAllTags())
 		require.False(t, untagged.isStored())
+
+		image.pushTag("next")
+		time.Sleep(expiredAge)
+		image.requireStatus(200, "HEAD", "/v2/app/manifests/next", nil) // It still counts.
+		image.applyRuleNow(rule, nil)
+		require.Equal(t, []string{"next"}, image.listAllTags())
 	})
 }
 
@@ -249,6 +255,6 @@ func TestSignatureOfFormat3DisplacesNoUntaggedImage(t *testing.T) {
 		require.NoError(t, r.linkContent(t.Context(), unmarked, file))
 
 		require.NoError(t, kept.applyRule(core.Policy{IsUntaggedOnly: true, KeepLastCount: 1}))
-		require.Equal(t, []bool{true, false}, []bool{kept.isStored(), signature.isStored()})
+		require.Equal(t, []bool{true, true}, []bool{kept.isStored(), signature.isStored()})
 	})
 }

@@ -15,7 +15,7 @@ func TestTagFromAClockThatRanAheadDisplacesNoLaterOne(t *testing.T) {
 	ages := map[string]time.Duration{"future": -24 * time.Hour, "newer": time.Hour, "older": 2 * time.Hour}
 	for name, age := range ages {
 		file := core.File{Path: core.Path(name), Modified: now.Add(-age)}
-		node.tags = append(node.tags, &tagNode{name: name, file: file, manifest: node, rank: tagRank{exact: file.Modified}})
+		node.tags = append(node.tags, &tagNode{name: name, file: file, manifest: node})
 	}
 	plan := planRetention(inventory{"": node}, &core.Policy{MaxAge: time.Minute, KeepLastCount: 1}, now)
 	require.Len(t, plan.tags, 1)

@@ -23,8 +23,8 @@ const (
 
 // modelItem is a tag or a manifest. References to others have the form "app:TAG" or "app@DIGEST".
 type modelItem struct {
-	// ranked is the step of the last push, and renewed also counts a HEAD.
-	ranked, renewed, pulled int
+	// created is the step of the last push, and renewed also counts a HEAD.
+	created, renewed, pulled int
 	// parts are the manifest of a tag, or the children of an index.
 	parts   []string
 	subject string
@@ -62,7 +62,7 @@ func (m *registryModel) listHolders(name string) []string {
 func formatItemURL(name string) string { return "/v2/app/manifests/" + name[len("app:"):] }
 
 func (m *registryModel) recordWrite(name string) {
-	m.items[name].ranked, m.items[name].renewed = m.step, m.step
+	m.items[name].created, m.items[name].renewed = m.step, m.step
 }
 
 // recordTagChange renews the manifest that gains or loses tag.
@@ -93,7 +93,7 @@ func (m *registryModel) generateManifest() *modelItem {
 func (m *registryModel) pushManifest() {
 	item := m.generateManifest()
 	name := "app@" + digest.FromBytes(item.content).String()
-	reference, tag := name, &modelItem{ranked: m.step, renewed: m.step, parts: []string{name}}
+	reference, tag := name, &modelItem{created: m.step, renewed: m.step, parts: []string{name}}
 	switch kind, subject := m.random.IntN(4), m.chooseName(false); {
 	case kind < 2:
 		reference = fmt.Sprint("app:v", m.random.IntN(4))
@@ -143,7 +143,7 @@ func (m *registryModel) deleteItem(name string) {
 	}
 }
 
-// isKeptAlone reports whether rule keeps item regardless of its rank and of what it belongs to.
+// isKeptAlone reports whether rule keeps item regardless of keep_last and of what it belongs to.
 func (m *registryModel) isKeptAlone(item *modelItem, rule core.Policy) bool {
 	manifest := item
 	if item.content == nil {
@@ -158,20 +158,26 @@ func (m *registryModel) isKeptAlone(item *modelItem, rule core.Policy) bool {
 }
 
 func (m *registryModel) listExpired(rule core.Policy) []string {
-	ranked := m.selectNames(func(name string, item *modelItem) bool {
+	siblings := m.selectNames(func(name string, item *modelItem) bool {
 		if !rule.IsUntaggedOnly {
 			return item.content == nil && item.subject == ""
 		}
-		isImage := item.content != nil && item.subject == "" && !item.wasAttached
-		return isImage && len(m.listHolders(name)) == 0 && m.step-item.renewed >= modelAge
+		return item.content != nil && item.subject == "" && !item.wasAttached && len(m.listHolders(name)) == 0
 	})
-	slices.SortStableFunc(ranked, func(a, b string) int { return m.items[b].ranked - m.items[a].ranked })
-	// An index that has had no tag and lists only a referrer displaces no image.
-	images := slices.DeleteFunc(slices.Clone(ranked), func(name string) bool {
-		item := m.items[name]
-		return item.content != nil && !item.wasTagged && len(item.parts) > 0 && m.items[item.parts[0]].subject != ""
+	// A young manifest is not counted, and neither is an index that has had no tag and lists only a referrer.
+	isCounted := func(item *modelItem) bool {
+		return item.content == nil || m.step-item.renewed >= modelAge &&
+			(item.wasTagged || len(item.parts) == 0 || m.items[item.parts[0]].subject == "")
+	}
+	kept := slices.DeleteFunc(slices.Clone(siblings), func(name string) bool {
+		laterCount := 0
+		for _, other := range siblings {
+			if isCounted(m.items[other]) && m.items[other].created > m.items[name].renewed {
+				laterCount++
+			}
+		}
+		return laterCount >= rule.KeepLastCount
 	})
-	kept := slices.Concat(ranked[:min(len(ranked), rule.KeepLastCount)], images[:min(len(images), rule.KeepLastCount)])
 	for range m.items {
 		kept = m.selectNames(func(name string, item *modelItem) bool {
 			isKept := func(name string) bool { return slices.Contains(kept, name) }

@@ -1,22 +1,21 @@
 package oci
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 )
 
-// maxRankingDelay bounds the time for which a new manifest is not ranked as an untagged image. Its push may still
+// maxCountingDelay bounds the time for which a new manifest is not counted as an untagged image. Its push may still
 // continue with a tag, or with an index that lists it.
-const maxRankingDelay = leaseLifetime
+const maxCountingDelay = leaseLifetime
 
 // retentionPlan lists what a rule deletes from one repository.
 type retentionPlan struct {
 	tags      []*tagNode
 	manifests []*manifestNode
-	// newest has the tags or manifests that core.Policy.KeepLastCount keeps.
+	// newest has the tags or manifests whose creations have set the cutoff.
 	newest []core.File
 	// unclassified has the manifests of newest with roleUnknown.
 	unclassified []*manifestNode
@@ -32,35 +31,21 @@ func planRetention(graph inventory, rule *core.Policy, now core.Timestamp) (plan
 	for _, node := range nodes {
 		tags = append(tags, node.tags...)
 	}
+	tagCutoff, imageCutoff := core.NoCutoff, core.NoCutoff
+	if rule.IsUntaggedOnly {
+		imageCutoff = plan.findImageCutoff(nodes, rule, now)
+	} else {
+		tagCutoff = plan.findTagCutoff(tags, rule, now)
+	}
 	kept := keptSet{}
 	for _, tag := range tags {
-		if !tag.isExpired(rule, now) {
+		if !tag.isDeletable(rule, tagCutoff, now) {
 			kept.addTag(tag)
 		}
 	}
 	for _, node := range nodes {
-		if rule.ComputeExpiry(&node.file) > now || node.isNeededByTrash {
+		if !node.isDeletable(rule, imageCutoff, now) {
 			kept.addManifest(node)
-		}
-	}
-	if rule.IsUntaggedOnly {
-		settled := slices.DeleteFunc(slices.Clone(nodes), func(node *manifestNode) bool {
-			return node.file.GetLastWrite().Add(min(rule.MaxAge, maxRankingDelay)) > now
-		})
-		for _, node := range selectNewestImages(settled, rule.KeepLastCount) {
-			kept.addManifest(node)
-			plan.newest = append(plan.newest, node.file)
-			if node.role == roleUnknown {
-				plan.unclassified = append(plan.unclassified, node)
-			}
-		}
-	} else {
-		dated := slices.DeleteFunc(slices.Clone(tags), func(tag *tagNode) bool {
-			return tag.file.Modified > now.Add(core.MaxRankedSkew)
-		})
-		for _, tag := range selectNewestTags(dated, rule.KeepLastCount) {
-			kept.addTag(tag)
-			plan.newest = append(plan.newest, tag.file)
 		}
 	}
 	keepsUnknownChildren := func(node *manifestNode) bool { return node.hasUnknownChildren && kept[node.file.Path] }
@@ -75,12 +60,58 @@ func planRetention(graph inventory, rule *core.Policy, now core.Timestamp) (plan
 	return plan
 }
 
-// isExpired reports whether t is kept only if it is among the newest, or with its subject.
-func (t *tagNode) isExpired(rule *core.Policy, now core.Timestamp) bool {
+// findTagCutoff also sets p.newest.
+func (p *retentionPlan) findTagCutoff(tags []*tagNode, rule *core.Policy, now core.Timestamp) core.Timestamp {
+	var counted []core.File
+	for _, tag := range tags {
+		if tag.isImageTag() {
+			counted = append(counted, tag.file)
+		}
+	}
+	return p.findCutoff(counted, rule, now)
+}
+
+// findImageCutoff counts the manifests with roleUnknown as images. It also sets p.newest and p.unclassified.
+func (p *retentionPlan) findImageCutoff(nodes []*manifestNode, rule *core.Policy, now core.Timestamp) core.Timestamp {
+	counted := slices.DeleteFunc(slices.Clone(nodes), func(node *manifestNode) bool {
+		return !node.mayBeUntaggedImage() || node.role == roleUncertain ||
+			node.file.GetLastWrite().Add(min(rule.MaxAge, maxCountingDelay)) > now
+	})
+	cutoff := p.findCutoff(batching.Map(counted, func(node *manifestNode) core.File { return node.file }), rule, now)
+	p.unclassified = slices.DeleteFunc(counted, func(node *manifestNode) bool {
+		return node.role != roleUnknown || !raisesCutoff(&node.file, cutoff)
+	})
+	return cutoff
+}
+
+func (p *retentionPlan) findCutoff(counted []core.File, rule *core.Policy, now core.Timestamp) core.Timestamp {
+	cutoff := rule.ComputeCutoff(batching.Map(counted, func(file core.File) core.Timestamp { return file.GetCreated() }), now)
+	p.newest = slices.DeleteFunc(counted, func(file core.File) bool { return !raisesCutoff(&file, cutoff) })
+	return cutoff
+}
+
+// raisesCutoff reports whether cutoff could be lower without file, which was counted for it.
+func raisesCutoff(file *core.File, cutoff core.Timestamp) bool {
+	return cutoff != 0 && file.GetCreated() >= cutoff
+}
+
+// isDeletable reports whether n stays only if something that is kept reaches it.
+func (n *manifestNode) isDeletable(rule *core.Policy, imageCutoff, now core.Timestamp) bool {
+	if !n.mayBeUntaggedImage() {
+		imageCutoff = core.NoCutoff
+	}
+	return !n.isNeededByTrash && rule.IsDeletable(n.file.GetRetentionItem(), imageCutoff, now)
+}
+
+// isDeletable reports whether t stays only with its subject.
+func (t *tagNode) isDeletable(rule *core.Policy, tagCutoff, now core.Timestamp) bool {
+	if !t.isImageTag() {
+		tagCutoff = core.NoCutoff
+	}
 	// Reads by digest are recorded on the manifest, and a rewrite of it replaces that record with a later write.
-	file := t.file
-	file.LastRead = max(file.LastRead, t.manifest.file.GetLastUse())
-	if rule.ComputeExpiry(&file) > now {
+	item := t.file.GetRetentionItem()
+	item.LastRead = max(item.LastRead, t.manifest.file.GetLastUse())
+	if !rule.IsDeletable(item, tagCutoff, now) {
 		return false
 	}
 	if !rule.IsUntaggedOnly {
@@ -89,7 +120,7 @@ func (t *tagNode) isExpired(rule *core.Policy, now core.Timestamp) bool {
 	// A subject that was never seen here may be in another repository. The tag expires no earlier than its
 	// manifest, which could otherwise be taken for an image.
 	hasLocalSubject := t.subject != nil && (t.subject.isRemoved || t.subject.file.Path != "")
-	return hasLocalSubject && rule.ComputeExpiry(&t.manifest.file) <= now
+	return hasLocalSubject && rule.ComputeExpiry(t.manifest.file.GetRetentionItem()) <= now
 }
 
 // findCycles sets reachesSubject.
@@ -131,77 +162,12 @@ func (s keptSet) addManifest(node *manifestNode) {
 	}
 }
 
-// getRankTime is tagRank.getTime, but zero for the tag of a referrer: signatures must not displace the images that they
-// sign.
-func (t *tagNode) getRankTime(source string) core.Timestamp {
-	if referrerTagPattern.MatchString(t.name) {
-		return 0
-	}
-	return t.rank.getTime(source)
-}
+// isImageTag is false for the tag of a referrer: signatures must not displace the images that they sign.
+func (t *tagNode) isImageTag() bool { return !referrerTagPattern.MatchString(t.name) }
 
-// getRankTime returns zero unless n is an untagged image that is part of no other.
-func (n *manifestNode) getRankTime() core.Timestamp {
-	if len(n.tags) > 0 || len(n.parents) > 0 || n.subjectDigest != "" || n.role == roleReferrer {
-		return 0
-	}
-	return n.file.Modified
-}
-
-// selectNewestTags returns the newest count of tags by their exact times, and those that are among the newest by their
-// other times. Each of those displaces only others of its source.
-func selectNewestTags(tags []*tagNode, count int) []*tagNode {
-	selectBySource := func(candidates []*tagNode, source string) []*tagNode {
-		return selectNewest(candidates, count, func(tag *tagNode) core.Timestamp { return tag.getRankTime(source) })
-	}
-	tagsBySource := map[string][]*tagNode{}
-	for _, tag := range tags {
-		for _, source := range tag.rank.listSources() {
-			tagsBySource[source] = append(tagsBySource[source], tag)
-		}
-	}
-	exact := selectBySource(tags, "")
-	newest := slices.Clone(exact)
-	for _, source := range slices.Sorted(maps.Keys(tagsBySource)) {
-		hasSource := func(tag *tagNode) bool { return slices.Contains(tag.rank.listSources(), source) }
-		candidates := slices.Concat(tagsBySource[source], slices.DeleteFunc(slices.Clone(exact), hasSource))
-		for _, tag := range selectBySource(candidates, source) {
-			if hasSource(tag) && !slices.Contains(exact, tag) {
-				newest = append(newest, tag)
-			}
-		}
-	}
-	return newest
-}
-
-// selectNewestImages returns the untagged manifests that are among the newest count, whether or not those with
-// roleAmbiguous or roleUnproven are images.
-func selectNewestImages(nodes []*manifestNode, count int) []*manifestNode {
-	selectExcept := func(roles ...manifestRole) []*manifestNode {
-		isOmitted := func(node *manifestNode) bool { return slices.Contains(roles, node.role) }
-		return selectNewest(slices.DeleteFunc(slices.Clone(nodes), isOmitted), count, (*manifestNode).getRankTime)
-	}
-	images := selectExcept(roleAmbiguous, roleUnproven)
-	newest := slices.Clone(images)
-	for _, node := range selectExcept(roleUnproven) {
-		if node.role == roleAmbiguous {
-			newest = append(newest, node)
-		}
-	}
-	for _, node := range nodes {
-		isDisplaced := len(images) == count && (count == 0 || images[count-1].file.Modified > node.file.Modified)
-		if node.referrerMark == "" && node.getRankTime() != 0 && !isDisplaced && !slices.Contains(images, node) {
-			newest = append(newest, node)
-		}
-	}
-	return newest
-}
-
-// selectNewest returns the count items with the latest times, among those whose time is not zero.
-func selectNewest[Item any](items []Item, count int, getTime func(Item) core.Timestamp) []Item {
-	ranked := slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return getTime(item) == 0 })
-	slices.SortStableFunc(ranked, func(a, b Item) int { return cmp.Compare(getTime(b), getTime(a)) })
-	return ranked[:min(count, len(ranked))]
+// mayBeUntaggedImage reports whether n has no tag, is part of no other manifest, and is not known to be a referrer.
+func (n *manifestNode) mayBeUntaggedImage() bool {
+	return len(n.tags) == 0 && len(n.parents) == 0 && n.subjectDigest == "" && n.role != roleReferrer
 }
 
 // takeReady removes and returns the part of the plan whose holders are all deleted. So if one delete is

@@ -80,9 +80,10 @@ func (t *retentionTask) applyDueRules(ctx context.Context) (lastErr error) {
 	if policies := t.source.ListPolicies(); !slices.Equal(policies, t.policies) {
 		t.policies, t.dueTimes = policies, make([]time.Time, len(policies))
 	}
+	version := t.leader.Router().Endpoint().Versions().GetActive()
 	for index := range t.policies {
 		rule := &t.policies[index]
-		if !rule.HasRetention() || !rule.CoversImages || time.Now().Before(t.dueTimes[index]) {
+		if !rule.IsRuleActive(version) || !rule.CoversImages || time.Now().Before(t.dueTimes[index]) {
 			continue
 		}
 		now, err := t.leader.ReadQuorumTime(ctx)

@@ -33,7 +33,7 @@ func buildInventory(t *testing.T, lines ...string) (_ inventory, abbreviations *
 		graph.addFile(core.File{
 			Path: repository{name: "app"}.joinPath(path), Modified: convertHours(modified),
 			LastRead:   convertHours(lastRead),
-			Attributes: core.Attributes{Metadata: map[string]string{keyDigest: "sha256:" + owner}},
+			Attributes: core.Attributes{Metadata: map[string]string{keyDigest: "sha256:" + owner, keyIsReferrer: "false"}},
 		})
 	}
 	return graph, strings.NewReplacer(append(toLetters, "app:", "", "app@sha256:", "")...)

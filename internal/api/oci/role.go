@@ -18,23 +18,19 @@ const (
 	roleUnknown manifestRole = iota
 	roleImage
 	roleReferrer
-	// roleAmbiguous is kept as an image would be, but displaces no manifest with roleImage.
-	roleAmbiguous
-	// roleUnproven may be a superseded referrer with the bytes of an image. It is kept as an image would be, but
-	// displaces no manifest.
-	roleUnproven
+	// roleUncertain may be an image or a referrer. It is kept as an image would be, but is not counted.
+	roleUncertain
 )
 
 // neverTaggedMark is the keyIsReferrer of a manifest that was pushed by digest, and has had no tag since.
 const neverTaggedMark = "untagged"
 
-const signatureMediaType = "application/vnd.dev.cosign.simplesigning.v1+json"
-
 var rolesByReferrerMark = map[string]manifestRole{
-	"true": roleReferrer, "false": roleImage, neverTaggedMark: roleUnknown,
+	"true": roleReferrer, "false": roleImage, neverTaggedMark: roleUnknown, "": roleUncertain,
 }
 
-// documentTypePattern matches the media types of attestations and SBOMs. Independent artifacts can have them too.
+// documentTypePattern matches the media types of signatures, attestations and SBOMs. Independent artifacts can have
+// them too.
 var documentTypePattern = regexp.MustCompile(`^text/|json|xml|spdx|cyclonedx`)
 
 // formatReferrerMark returns the keyIsReferrer of a manifest that gains or loses tags, which must not be empty.
@@ -43,13 +39,13 @@ func formatReferrerMark(tags []string, manifestDigest digest.Digest) string {
 	return strconv.FormatBool(!slices.ContainsFunc(tags, isImageTag))
 }
 
-// assignRoles reads the ranked manifests among nodes that have roleUnknown, and sets their roles.
+// assignRoles reads the untagged images among nodes that have roleUnknown, and sets their roles.
 func (r repository) assignRoles(ctx context.Context, nodes []*manifestNode) error {
 	return runParallel(nodes, func(_ int, node *manifestNode) error {
-		if node.role != roleUnknown || node.getRankTime() == 0 {
+		if node.role != roleUnknown || !node.mayBeUntaggedImage() {
 			return nil
 		}
-		node.role = roleUnproven // It may have been deleted since the inventory.
+		node.role = roleUncertain // It may have been deleted since the inventory.
 		file, err := r.statManifest(ctx, node.digest)
 		if err == nil {
 			err = r.visitManifest(ctx, file, func(m *manifest) { node.role = inferRole(node, m) })
@@ -58,23 +54,17 @@ func (r repository) assignRoles(ctx context.Context, nodes []*manifestNode) erro
 	})
 }
 
-// inferRole returns the role of a manifest whose last tag is unknown or absent. m is its parsed content.
+// inferRole returns the role of a manifest that has never had a tag. m is its parsed content.
 func inferRole(node *manifestNode, m *manifest) manifestRole {
-	hasOnlySignatures, hasOnlyDocuments := len(m.Layers) > 0, len(m.Layers) > 0
+	hasOnlyDocuments := len(m.Layers) > 0
 	for _, layer := range m.Layers {
-		hasOnlySignatures = hasOnlySignatures && layer.MediaType == signatureMediaType
 		hasOnlyDocuments = hasOnlyDocuments && documentTypePattern.MatchString(layer.MediaType)
 	}
 	lacksSubject := func(child *manifestNode) bool { return child.subjectDigest == "" }
 	listsOnlyReferrers := len(node.children) > 0 && !slices.ContainsFunc(node.children, lacksSubject)
 	isEmptyOrLost := len(m.Manifests) == 0 && len(m.listBlobs()) == 0
-	switch {
-	case hasOnlySignatures:
-		return roleReferrer
-	case node.referrerMark == "":
-		return roleUnproven
-	case hasOnlyDocuments, listsOnlyReferrers, isEmptyOrLost:
-		return roleAmbiguous
+	if hasOnlyDocuments || listsOnlyReferrers || isEmptyOrLost {
+		return roleUncertain
 	}
 	return roleImage
 }

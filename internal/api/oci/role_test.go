@@ -41,12 +41,13 @@ func (i testImage) pushAndUntag() {
 	i.requireStatus(202, "DELETE", "/v2/"+i.name+"/manifests/latest", nil)
 }
 
-func TestArtifactWithAnEnvelopeIsRanked(t *testing.T) {
+func TestArtifactWithAnEnvelopeCountsUnlessItMayBeAReferrer(t *testing.T) {
 	for _, mediaTypes := range [][]string{{imagespec.MediaTypeImageLayer, envelopeMediaType}, {envelopeMediaType}} {
-		for _, push := range []func(testImage){testImage.pushAndUntag, testImage.pushUntagged} {
+		for index, push := range []func(testImage){testImage.pushAndUntag, testImage.pushUntagged} {
 			runWithImage(t, func(t *testing.T, image testImage) {
 				older, newer := image.withLayerTypes("1", mediaTypes...), image.withLayerTypes("2", mediaTypes...)
-				require.Equal(t, []bool{false, true}, pushAndKeepLast(push, older, newer), mediaTypes)
+				isUncertain := len(mediaTypes) == 1 && index == 1 // It has only documents, and never had a tag.
+				require.Equal(t, []bool{isUncertain, true}, pushAndKeepLast(push, older, newer), mediaTypes)
 			})
 		}
 	}
@@ -67,7 +68,7 @@ func TestUnmarkedReferrersDisplaceNoImage(t *testing.T) {
 			report.withLayerTypes("old SBOM", "text/spdx"), report.withLabel("old", nil), report.withLabel("kept", nil),
 			report, report.newIndex(describeItem(imagespec.MediaTypeImageManifest, report.manifest)), report.newIndex(),
 			report.withLayerTypes("SBOM", "text/spdx"), report.withLayerTypes("attestation", envelopeMediaType))
-		require.Equal(t, []bool{false, false, true, false, false, false, false, true}, isStored)
+		require.Equal(t, []bool{false, false, true, true, true, true, true, true}, isStored)
 	})
 }
 
@@ -105,9 +106,9 @@ func TestInterruptedPushOfAReferrerDisplacesNoImage(t *testing.T) {
 	})
 }
 
-func TestRestoredImageDisplacesOlderOnesOnlyWithItsMark(t *testing.T) {
+func TestRestoredManifestStaysUnlessItIsMarkedAsAReferrer(t *testing.T) {
 	for mark, expected := range map[string][]bool{
-		"": {true, true}, "false": {false, true}, "untagged": {false, true}, "true": {false, false},
+		"": {true, true}, "false": {true, true}, "untagged": {true, true}, "true": {false, false},
 	} {
 		runWithImage(t, func(t *testing.T, image testImage) {
 			restore := func(restored testImage) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/opencontainers/go-digest"
 
@@ -23,8 +22,6 @@ const (
 	maxPushAttempts = 16
 	// maxTagParameters limits the "tag" query parameters of one manifest push.
 	maxTagParameters = 100
-	// maxEstimateSourceSize limits the value of wire.EstimatedTimeHeader.
-	maxEstimateSourceSize = 64
 	// damagedImageWarning explains the 404 of a HEAD, which has no body. oras prints it, and skips a delete.
 	damagedImageWarning = `299 - "the image is stored but damaged: a push restores it, and a delete that stops at ` +
 		`this 404 deletes nothing; use crane delete"`
@@ -210,7 +207,7 @@ func (c *call) receiveManifest(ctx context.Context) (*manifest, error) {
 	return parseManifest(content, declared, contentType)
 }
 
-// parseRestoreHeaders sets restoredTime, estimateSource, referrerMark and absentChildren.
+// parseRestoreHeaders sets restoredTime, referrerMark and absentChildren.
 func (m *manifest) parseRestoreHeaders(header http.Header) error {
 	if text := header.Get(wire.ModifiedHeader); text != "" {
 		modified, err := time.Parse(time.RFC3339, text)
@@ -218,14 +215,9 @@ func (m *manifest) parseRestoreHeaders(header http.Header) error {
 			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970",
 				core.ErrInvalid, wire.ModifiedHeader, text)
 		}
-		m.estimateSource = header.Get(wire.EstimatedTimeHeader)
-		if len(m.estimateSource) > maxEstimateSourceSize || !utf8.ValidString(m.estimateSource) {
-			return fmt.Errorf("%w: %s %.40q is not UTF-8 of at most %d bytes",
-				core.ErrInvalid, wire.EstimatedTimeHeader, m.estimateSource, maxEstimateSourceSize)
-		}
 	}
 	m.referrerMark = header.Get(wire.ReferrerMarkHeader)
-	if _, isKnown := rolesByReferrerMark[m.referrerMark]; !isKnown && m.referrerMark != "" {
+	if _, isKnown := rolesByReferrerMark[m.referrerMark]; !isKnown {
 		return fmt.Errorf("%w: %s %.40q is not true, false or %s",
 			core.ErrInvalid, wire.ReferrerMarkHeader, m.referrerMark, neverTaggedMark)
 	}
@@ -240,14 +232,19 @@ func (m *manifest) parseRestoreHeaders(header http.Header) error {
 	return nil
 }
 
+// setRestoredTimes marks target as the save of a restore, if m is restored.
+func (m *manifest) setRestoredTimes(target *volume.Target) {
+	if m.restoredTime != 0 {
+		target.Modified, target.Created = m.restoredTime, core.NeverCreated
+	}
+}
+
 // buildTagTargets returns the distinct tags that a push of m writes, in order. "If-None-Match: *" keeps existing tags,
-// whose ranks only a restore may raise, and refuses the push if one names another manifest.
+// which only a restore renews, and refuses the push if one names another manifest.
 func (c *call) buildTagTargets(ctx context.Context, tags []string, m *manifest) (targets []volume.Target, _ error) {
 	for _, tag := range slices.Compact(slices.Sorted(slices.Values(tags))) {
 		target := newTagTarget(c.joinPath("tags", tag), m.digest)
-		if target.Modified = m.restoredTime; m.estimateSource != "" {
-			tagRank{estimate: m.restoredTime, source: m.estimateSource}.amendTarget(&target)
-		}
+		m.setRestoredTimes(&target)
 		target.Precondition.MustNotExist = api.ParsePrecondition(c.request.Header).MustNotExist
 		existing, err := c.checkTagAbsence(ctx, target)
 		if err == nil || existing == m.digest && m.restoredTime != 0 {

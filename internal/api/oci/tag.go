@@ -31,15 +31,15 @@ func (g generation) addTags(ctx context.Context, tags []volume.Target) error {
 		}
 		return nil
 	}
-	cause := g.manifest.newRenewal()
+	change := g.manifest.newRenewal()
 	for _, tag := range tags {
-		cause.tagPaths = append(cause.tagPaths, tag.Path)
+		change.tagPaths = append(change.tagPaths, tag.Path)
 	}
 	err := g.runWithIntent(ctx, func(core.File) error {
 		if err := runParallel(tags, func(_ int, tag volume.Target) error { return g.putTag(ctx, tag) }); err != nil {
 			return err
 		}
-		return confirmLive(g.fenceDeletes(ctx, g.manifest.digest, cause))
+		return confirmLive(g.fenceDeletes(ctx, g.manifest.digest, change))
 	})
 	if err != nil {
 		return err
@@ -53,11 +53,11 @@ func (g generation) addTags(ctx context.Context, tags []volume.Target) error {
 //
 // The write that follows needs no condition: a manifest that gains the tag meanwhile is renewed by its own push.
 func (r repository) renewTaggedManifest(
-	ctx context.Context, tagPath core.Path, successor digest.Digest,
+	ctx context.Context, tagPath core.Path, successor digest.Digest, cause renewalCause,
 ) (core.File, error) {
 	tagFile, err := r.volume.Stat(ctx, tagPath)
 	if err == nil && getDigest(tagFile) != successor {
-		_, err = r.fenceDeletes(ctx, getDigest(tagFile), renewal{tagPaths: []core.Path{tagPath}})
+		_, err = r.fenceDeletes(ctx, getDigest(tagFile), renewal{cause: cause, tagPaths: []core.Path{tagPath}})
 	}
 	if errors.Is(err, core.ErrContentMissing) {
 		return tagFile, nil
@@ -67,7 +67,7 @@ func (r repository) renewTaggedManifest(
 
 func (r repository) deleteTag(ctx context.Context, tag string) error {
 	tagPath := r.joinPath("tags", tag)
-	if _, err := r.renewTaggedManifest(volume.MarkAuxiliary(ctx), tagPath, ""); err != nil {
+	if _, err := r.renewTaggedManifest(volume.MarkAuxiliary(ctx), tagPath, "", causePush); err != nil {
 		return err
 	}
 	err := r.volume.Delete(ctx, volume.DeleteRequest{Path: tagPath})
@@ -77,28 +77,21 @@ func (r repository) deleteTag(ctx context.Context, tag string) error {
 	return err
 }
 
-// putTag writes tag. A restore, which has a modification time, never lowers the rank of the current tag. That of a
-// backup leaves a tag of the same manifest as it is, apart from a new age and later times besides its exact one.
+// putTag writes tag. A restore keeps a later modification time. That of a backup only renews a tag of the same manifest.
 func (g generation) putTag(ctx context.Context, tag volume.Target) error {
-	successor := digest.Digest(tag.Attributes.Metadata[keyDigest])
-	isFromBackup := tag.Modified != 0 && !g.manifest.isFromTrash
+	successor, cause := digest.Digest(tag.Attributes.Metadata[keyDigest]), g.manifest.newRenewal().cause
+	isFromBackup := cause == causeRestore && !g.manifest.isFromTrash
 	for range maxPushAttempts {
-		current, err := g.renewTaggedManifest(ctx, tag.Path, successor)
+		current, err := g.renewTaggedManifest(ctx, tag.Path, successor, cause)
 		if err != nil {
 			return err
 		}
-		target, restored := tag, parseTagRank(tag.Modified, tag.Attributes.Metadata)
-		isIdentical, rank := getDigest(current) == successor, parseTagRank(current.Modified, current.Attributes.Metadata)
+		target, isIdentical := tag, getDigest(current) == successor
 		if isFromBackup && isIdentical {
-			restored.exact, restored.laterPush = 0, restored.exact
-			if rank.exact == 0 && restored.source != rank.source && restored.estimate > rank.estimate {
-				restored = tagRank{laterPush: restored.estimate} // It must not replace the tag's only own time.
-			}
-			target.Precondition = core.Precondition{Ref: current.Ref}
+			target = renewal{cause: causeRestore}.newTarget(current)
 			keepTrashMark(&target, current)
-		}
-		if tag.Modified != 0 {
-			rank.merge(restored).amendTarget(&target)
+		} else if cause == causeRestore {
+			target.Modified = max(tag.Modified, current.Modified)
 		}
 		_, err = api.SaveMarker(ctx, g.volume, target)
 		mayRetry := isFromBackup && (isIdentical || current.Path == "")

@@ -20,7 +20,7 @@ import (
 // The namespace puts a repository's tags, manifests and pins in the trash as it does files. A restore is a push
 // that takes its bytes from there, so it keeps the invariants of a push.
 
-// RestoreImage restores a trashed manifest, or a trashed tag and its manifest. Both keep their ranks under a
+// RestoreImage restores a trashed manifest, or a trashed tag and its manifest. Neither counts as created under a
 // retention rule. tag describes the save of a trashed tag. A failure that leaves a manifest restored is
 // core.ErrOutcomeUnknown.
 func RestoreImage(
@@ -35,7 +35,7 @@ func RestoreImage(
 	if _, err := r.checkTagAbsence(ctx, tag); err != nil {
 		return err
 	}
-	tag.Modified = trashed.Modified
+	tag.Modified, tag.Created = trashed.Modified, core.NeverCreated
 	tags := []volume.Target{tag}
 	err := r.runWithTagClaims(ctx, policies, tags, &manifest{digest: manifestDigest}, func() error {
 		memory := admission.NewReservation(ctx)
@@ -106,7 +106,7 @@ func (r *restoration) ensureStored(ctx context.Context, manifestDigest digest.Di
 		if err != nil {
 			return core.File{}, err
 		}
-		file, err := r.fenceDeletes(ctx, manifestDigest, renewal{keepsRank: true})
+		file, err := r.fenceDeletes(ctx, manifestDigest, renewal{cause: causeRestore})
 		switch {
 		case err == nil:
 			r.purges = append(r.purges, func() error { return r.purgeVersions(ctx, file, versions) })

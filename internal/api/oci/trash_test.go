@@ -88,7 +88,7 @@ func TestTagFromTheTrashDisplacesNoNewerTag(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		require.NoError(t, previous.restoreTag("latest", core.Precondition{}))
 		require.NoError(t, previous.applyRule(core.Policy{KeepLastCount: 1}))
-		require.Equal(t, []string{"newer"}, previous.listAllTags())
+		require.Equal(t, []string{"latest", "newer"}, previous.listAllTags())
 	})
 }
 

@@ -6,7 +6,3 @@ const AbsentChildrenHeader = "X-Restore-Absent"
 
 // ReferrerMarkHeader restores the referrer mark of a manifest, as a listing of images has reported it.
 const ReferrerMarkHeader = "X-Restore-Referrer-Mark"
-
-// EstimatedTimeHeader is present if ModifiedHeader is only the latest time that the restored tags can have had.
-// It names the source of that estimate.
-const EstimatedTimeHeader = "X-Restore-Estimated"

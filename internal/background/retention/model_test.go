@@ -1,7 +1,6 @@
 package retention_test
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -29,8 +28,8 @@ const (
 	maxModelAge   = 50 * time.Second
 )
 
-// modelFile holds the true times of a path, whether or not the cluster has recorded them.
-type modelFile struct{ created, modified, written, used core.Timestamp }
+// modelFile holds the true times of a path, whether or not the cluster has recorded them. created is zero after a restore.
+type modelFile struct{ created, written, used core.Timestamp }
 
 // history applies random operations under root, and holds what the documented rules must keep.
 type history struct {
@@ -39,10 +38,8 @@ type history struct {
 	random *rand.Rand
 	root   core.Path
 	files  map[core.Path]modelFile
-	// deleted holds the last version of each deleted path, as a backup would.
-	deleted map[core.Path]modelFile
-	rules   map[core.Path]core.Policy
-	log     []string
+	rules  map[core.Path]core.Policy
+	log    []string
 
 	// If the round has set a rule for previewedPrefix, that must delete all of previewNow and at most previewLater.
 	previewedPrefix          core.Path
@@ -62,7 +59,6 @@ func (h *history) changeFile() {
 	path := h.choosePath("", "x", "y", "1/a", "1/b", "2/a", "2/b", "3/a", "3/b", "4/a", "4/1/a", "4/2/a")
 	ctx, now := h.t.Context(), core.NewTimestamp(time.Now())
 	file, exists := h.files[path]
-	old, isRestorable := h.deleted[path]
 	switch choice := h.random.IntN(10); {
 	case exists && choice < 4:
 		h.logOperation("read", path)
@@ -70,18 +66,19 @@ func (h *history) changeFile() {
 	case exists && choice == 4:
 		h.logOperation("delete", path)
 		require.NoError(h.t, h.member.Volume.Delete(ctx, volume.DeleteRequest{Path: path}))
-		h.deleted[path] = file
 		delete(h.files, path)
 		return
-	case !exists && isRestorable && choice < 4:
+	case choice == 5:
 		h.logOperation("restore", path)
-		target := volume.Target{Path: path, Modified: old.modified, Created: old.created}
-		require.NoError(h.t, savePath(ctx, h.member, target))
-		file = modelFile{created: old.created, modified: old.modified, written: now}
+		modified := now.Add(time.Duration(h.random.IntN(200)-150) * time.Second)
+		require.NoError(h.t, savePath(ctx, h.member, volume.Target{Path: path, Modified: modified, Created: core.NeverCreated}))
+		file = modelFile{written: now}
 	default:
 		h.logOperation("save", path)
 		require.NoError(h.t, savePath(ctx, h.member, volume.Target{Path: path}))
-		file = modelFile{created: cmp.Or(file.created, now), modified: now, written: now}
+		if file.written = now; !exists {
+			file.created = now
+		}
 	}
 	file.used = now
 	h.files[path] = file
@@ -111,28 +108,27 @@ func (h *history) findRule(path core.Path) (longest core.Policy) {
 	return longest
 }
 
-// isNewest reports whether rule.KeepLastCount keeps path.
-func (h *history) isNewest(path core.Path, rule core.Policy) bool {
+// isKeptByCount reports whether rule.KeepLastCount keeps path, or the age of its directory does.
+func (h *history) isKeptByCount(path core.Path, rule core.Policy) bool {
 	getChild := func(path core.Path) string { return strings.SplitAfter(string(path[len(rule.Prefix):]), "/")[0] }
 	child := getChild(path)
-	if child == "" {
+	if child == "" || rule.KeepLastCount == 0 {
 		return rule.KeepLastCount > 0
 	}
-	created, modified := map[string]core.Timestamp{}, map[string]core.Timestamp{}
+	var written core.Timestamp
+	creations := map[string][]core.Timestamp{}
 	for otherPath, file := range h.files {
 		if h.findRule(otherPath) != rule {
 			continue
 		}
-		other := getChild(otherPath)
-		if other != "" && strings.HasSuffix(other, "/") == strings.HasSuffix(child, "/") {
-			created[other] = min(cmp.Or(created[other], file.created), file.created)
-			modified[other] = max(modified[other], file.modified)
+		if other := getChild(otherPath); other == child {
+			written = max(written, file.written)
+		} else if other != "" && strings.HasSuffix(other, "/") == strings.HasSuffix(child, "/") {
+			creations[other] = append(creations[other], file.created)
 		}
 	}
-	getRank := func(times map[string]core.Timestamp) int {
-		return len(times) - slices.Index(slices.Sorted(maps.Values(times)), times[child])
-	}
-	return min(getRank(created), getRank(modified)) <= rule.KeepLastCount
+	maps.DeleteFunc(creations, func(_ string, times []core.Timestamp) bool { return slices.Min(times) < written })
+	return len(creations) < rule.KeepLastCount || time.Since(written.Time()) < rule.MaxAge
 }
 
 func (h *history) isExpired(path core.Path) bool {
@@ -140,17 +136,16 @@ func (h *history) isExpired(path core.Path) bool {
 	if rule.IsSinceRead {
 		ageStart = h.files[path].used
 	}
-	return rule.HasRetention() && time.Since(ageStart.Time()) >= rule.MaxAge && !h.isNewest(path, rule)
+	return rule.HasRetention() && time.Since(ageStart.Time()) >= rule.MaxAge && !h.isKeptByCount(path, rule)
 }
 
 // checkDeletes requires that only expired files are absent and, if isFinal, that all of them are.
 func (h *history) checkDeletes(isFinal bool) {
 	stored, log := listPaths(h.t, h.member, h.root), strings.Join(h.log, "\n")
-	for path, file := range h.files {
+	for path := range h.files {
 		isDeleted := !slices.Contains(stored, path)
 		if isDeleted || isFinal {
 			require.Equal(h.t, h.isExpired(path), isDeleted, "delete of %q after:\n%s", path, log)
-			h.deleted[path] = file
 		}
 		switch {
 		case h.previewedPrefix == "" || h.findRule(path).Prefix != h.previewedPrefix:
@@ -176,7 +171,7 @@ func runHistories(t *testing.T, firstSeed uint64) {
 	for seed := firstSeed; seed < firstSeed+historiesInCluster; seed++ {
 		histories = append(histories, &history{
 			t: t, member: member, random: rand.New(rand.NewPCG(seed, 0)), root: core.Path(fmt.Sprint(seed, "/")),
-			files: map[core.Path]modelFile{}, deleted: map[core.Path]modelFile{},
+			files: map[core.Path]modelFile{},
 			rules: map[core.Path]core.Policy{},
 		})
 	}

@@ -80,7 +80,7 @@ func TestKeepLastSpansShardsAndIgnoresNestedRules(t *testing.T) {
 				require.Equal(t, count, countPaths(t, member, prefix), prefix)
 			}
 		}
-		// 10 and 11 were written last, and 11 and 8 created last.
+		// 8 and 11 were created last, and 10 was written since.
 		requireCounts(map[core.Path]int{"ci/10/": 20, "ci/11/": 10, "ci/8/": 10, "ci/release/": 10, "": 50})
 		savePaths(t, member, "ci/12/", 1)
 		requireCounts(map[core.Path]int{"ci/10/": 20, "ci/11/": 10, "ci/12/": 1, "ci/release/": 10, "": 41})
@@ -99,11 +99,14 @@ func TestKeepLastKeepsNewestBuildsAfterWritesToOlderOnes(t *testing.T) {
 			savePaths(t, member, fmt.Sprintf("ci/%d/report-", build), 1)
 			time.Sleep(time.Second)
 		}
-		// The builds expire before the reports, so for a while only the reports keep 1, 2 and 3 in existence.
 		setRule(t, member, core.Policy{Prefix: "ci/", MaxAge: 30 * time.Second, KeepLastCount: 2})
+		savePaths(t, member, "ci/8/", 5)
 		time.Sleep(time.Minute)
-		for prefix, count := range map[core.Path]int{"ci/7/": 5, "ci/6/": 5, "ci/5/": 6, "ci/4/": 6, "": 22} {
+		for prefix, count := range map[core.Path]int{"ci/8/": 5, "ci/7/": 5, "ci/6/": 0, "ci/1/": 6, "": 40} {
 			require.Equal(t, count, countPaths(t, member, prefix), prefix)
 		}
+		savePaths(t, member, "ci/9/", 5)
+		time.Sleep(15 * time.Second)
+		require.Equal(t, 10, countPaths(t, member, ""))
 	})
 }

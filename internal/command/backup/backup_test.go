@@ -128,7 +128,7 @@ func TestRoundTrip(t *testing.T) {
 			require.NoError(t, destination.restoreLatest(options, RestoreMode{}), warnings)
 			require.Equal(t, source.readState(), destination.readState())
 		}
-		require.Empty(t, warnings.String())
+		require.Regexp(t, `^(.* are paused; .*\n){2}$`, warnings.String())
 	}
 }
 
@@ -256,7 +256,7 @@ func TestRestoreCountsAsRead(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, core.NewTimestamp(lastYear), restored.Modified)
 	rule := core.Policy{MaxAge: time.Hour, IsSinceRead: true}
-	require.Greater(t, rule.ComputeExpiry(&restored), core.NewTimestamp(time.Now()))
+	require.Greater(t, rule.ComputeExpiry(restored.GetRetentionItem()), core.NewTimestamp(time.Now()))
 }
 
 func TestRestoreReplacesLostContentOfExistingPaths(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wutong-build/dedupvol/client"
-	"github.com/wutong-build/dedupvol/internal/command/compare"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 )
 
 // maxReadAttempts bounds the versions of one path or tag that a run tries to read.
@@ -33,12 +34,9 @@ type creator struct {
 // rest, and returns both its summary and an error.
 func Create(ctx context.Context, remote *client.Client, options Options) (*Summary, error) {
 	ctx = client.KeepLastRead(ctx)
-	source, err := fetchDescription(ctx, remote)
-	if err != nil {
+	summary := &Summary{Version: formatVersion, Prefix: options.Prefix, Started: time.Now().UTC()}
+	if err := remote.CallJSON(ctx, http.MethodGet, schema.ClusterRoute, nil, &summary.Cluster); err != nil {
 		return nil, err
-	}
-	summary := &Summary{
-		Version: formatVersion, Prefix: options.Prefix, Started: time.Now().UTC(), Cluster: source.ClusterIdentity,
 	}
 	c := creator{job: newJob(options), remote: remote, segments: segmentWriter{store: options.Store, summary: summary}}
 	c.stored, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
@@ -130,10 +128,6 @@ func (c *creator) openVersion(ctx context.Context, file *client.File) (*client.R
 		return nil, err
 	}
 	*file = reader.File
-	// Of a node before disk format 4, only the listing has all attributes.
-	if listed, err := compare.StatWithHeaders(ctx, c.remote, file.Path); err == nil && listed.SHA256 == file.SHA256 {
-		*file = listed
-	}
 	return reader, nil
 }
 

@@ -88,7 +88,6 @@ func (r *repositoryCopier) copyTag(ctx context.Context, tag listedTag) (*tagReco
 			return &tagRecord{
 				Repository: r.name, Name: tag.Name, Digest: image.Digest, MediaType: image.MediaType,
 				content: image.content, AbsentChildren: image.AbsentChildren, Modified: tag.Modified,
-				EstimateSource: tag.EstimateSource, EstimatedTime: tag.EstimatedTime, LaterPush: tag.LaterPush,
 			}, nil
 		case !errors.Is(err, client.ErrNotFound):
 			return nil, err

@@ -37,7 +37,7 @@ type Summary struct {
 	CopiedBytes int64 `json:"copied_bytes"`
 	// LostCount is the number of files and images that were left out because the cluster has lost their bytes.
 	LostCount int64 `json:"lost_count"`
-	// Policies is keyed by policyKind.name and inheritedRulesKey.
+	// Policies is keyed by policyKind.name.
 	Policies map[string][]policy `json:"policies,omitempty"`
 	Segments []content           `json:"segments,omitempty"`
 
@@ -62,7 +62,7 @@ type content struct {
 	Size   int64  `json:"size"`
 }
 
-// record has one field set. An image follows its children, and a tag its image and the older tags.
+// record has one field set. An image follows its children, and a tag its image.
 type record struct {
 	File  *client.File `json:"file,omitempty"`
 	Image *imageRecord `json:"image,omitempty"`
@@ -84,8 +84,6 @@ type imageRecord struct {
 	// ReferrerMark is that of schema.Image.
 	ReferrerMark string `json:"referrer_mark,omitempty"`
 
-	// isUndated means that a restore has set Modified to the end of the backup, which is only an upper bound.
-	isUndated bool
 	// lacksForeignLayer is used only while a backup is created.
 	lacksForeignLayer bool
 }
@@ -104,22 +102,6 @@ type tagRecord struct {
 	content
 	AbsentChildren []string  `json:"absent_children,omitempty"`
 	Modified       time.Time `json:"modified,omitzero"`
-	// EstimateSource, EstimatedTime and LaterPush are those of schema.Tag.
-	EstimateSource string    `json:"estimate_source,omitempty"`
-	EstimatedTime  time.Time `json:"estimated_time,omitzero"`
-	LaterPush      time.Time `json:"later_push,omitzero"`
-
-	// position is set by job.visitSegments.
-	position tagPosition
-}
-
-// tagPosition orders the tags of a backup, whatever prefix a run selects.
-type tagPosition struct {
-	// number counts the tags that were read, from 1.
-	number int
-	// firstSegment is the index that follows the last damaged segment before the tag, or zero. The numbers of two runs
-	// are comparable only if it is equal.
-	firstSegment int
 }
 
 // getPath returns the path by which a prefix selects r.
@@ -141,16 +123,6 @@ func (r record) getName() string {
 		return r.Tag.Repository + ":" + r.Tag.Name
 	}
 	return r.File.Path
-}
-
-func (r record) getModified() time.Time {
-	switch {
-	case r.Image != nil:
-		return r.Image.Modified
-	case r.Tag != nil:
-		return r.Tag.Modified
-	}
-	return r.File.Modified
 }
 
 // listContents returns the bytes that r owns. Those of a tag belong to its image.

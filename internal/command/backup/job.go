@@ -131,19 +131,11 @@ func (j *job) visitSegments(ctx context.Context, summary *Summary, visit func(co
 	for id, err := range summary.damagedEarlier {
 		j.reportFailure(id, fmt.Errorf("this earlier backup may cover other prefixes: %w", err))
 	}
-	var position tagPosition
 	for index, segment := range summary.Segments {
 		records, err := readSegment(ctx, j.Store, segment)
 		if errors.Is(err, errDamaged) {
-			position.firstSegment = index + 1
 			j.reportFailure(fmt.Sprintf("segment %d, of up to %d records", index, segmentLength), err)
 			continue
-		}
-		for _, r := range records {
-			if r.Tag != nil {
-				position.number++
-				r.Tag.position = position
-			}
 		}
 		if err == nil {
 			isOutside := func(r record) bool { return !strings.HasPrefix(r.getPath(), j.Prefix) }
@@ -168,12 +160,4 @@ func getStatus(err error) int {
 		return response.Status
 	}
 	return 0
-}
-
-// fetchDescription returns the zero value for a release without that route.
-func fetchDescription(ctx context.Context, remote *client.Client) (description schema.ClusterDescription, err error) {
-	if err = remote.CallJSON(ctx, http.MethodGet, schema.ClusterRoute, nil, &description); IsRefusal(err) {
-		err = nil
-	}
-	return description, err
 }

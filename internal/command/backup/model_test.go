@@ -36,8 +36,8 @@ const (
 type modelItem struct {
 	// content is the SHA-256 of a file, or the digest of a manifest.
 	content string
-	// created and ranked order the items for keep_last. The age starts no earlier than written.
-	created, ranked, written time.Time
+	// created is zero after a restore. Both times are the starts of operations.
+	created, written time.Time
 }
 
 type modelRule struct {
@@ -55,7 +55,6 @@ type modelState struct {
 type modelBackup struct {
 	modelState
 	summary *Summary
-	isOld   bool
 }
 
 // restoreModel applies random operations under "team/", which has a trash, and holds what must be stored.
@@ -69,8 +68,9 @@ type restoreModel struct {
 	backups []modelBackup
 	// operationTime is the start of the current operation.
 	operationTime time.Time
-	// expiredCount, restoredCount and raisedCount show that the history has had an effect.
-	expiredCount, restoredCount, raisedCount int
+	isPaused      bool
+	// expiredCount and restoredCount show that the history has had an effect.
+	expiredCount, restoredCount int
 }
 
 func isTagName(name string) bool              { return strings.Contains(name, "app:") }
@@ -95,49 +95,43 @@ func (m *restoreModel) removeItem(name string) {
 	}
 }
 
-// renewManifest makes a manifest that gains or loses a tag the newest.
-func (m *restoreModel) renewManifest(digest string) {
-	m.items[formatManifestName(digest)] = modelItem{content: digest, ranked: time.Now(), written: m.operationTime}
-}
-
-// writeItem starts the age of item. An overwritten file passes on its first write, and a tag a higher rank.
-func (m *restoreModel) writeItem(name string, item modelItem) {
-	if current, exists := m.items[name]; exists {
-		item.created = slices.MinFunc([]time.Time{item.created, current.created}, time.Time.Compare)
-		if isTagName(name) {
-			item.ranked = slices.MaxFunc([]time.Time{item.ranked, current.ranked}, time.Time.Compare)
-		}
-		if isTagName(name) && current.content != item.content {
-			m.renewManifest(current.content)
-		}
-		if current.content != item.content {
-			m.removeItem(name)
-		}
+// writeItem stores content at name. created is the time of the operation, or zero for a restore. An overwritten file
+// passes on its creation, and the manifests that gain or lose a tag are written too.
+func (m *restoreModel) writeItem(name, content string, created time.Time) {
+	current, exists := m.items[name]
+	if exists && current.content != content {
+		m.removeItem(name)
 	}
-	item.written = m.operationTime
-	m.items[name] = item
+	if isTagName(name) {
+		for _, digest := range []string{content, cmp.Or(current.content, content)} {
+			m.writeItem(formatManifestName(digest), digest, created)
+		}
+	} else if exists && !isManifestName(name) && !created.IsZero() {
+		created = current.created
+	}
+	m.items[name] = modelItem{content: content, created: created, written: m.operationTime}
 }
 
 func (m *restoreModel) saveRandomItem() {
-	text, item := time.Now().String(), modelItem{created: time.Now(), ranked: time.Now()}
+	text := time.Now().String()
 	names := []string{"x", "y", "z", "1/a", "1/b", "2/a", "3/a", "3/b", "app:1", "app:2", "app:3", "app:4", "app@"}
-	name := "team/" + names[m.random.IntN(len(names))]
+	name, content := "team/"+names[m.random.IntN(len(names))], describeBytes([]byte(text)).SHA256
 	if _, tag, _ := strings.Cut(name, ":"); isTagName(name) || isManifestName(name) {
-		item.content = m.pushImage(text, strings.Fields(tag)...).Digest.String()
-		m.renewManifest(item.content)
+		content = m.pushImage(text, strings.Fields(tag)...).Digest.String()
 	} else {
 		m.saveFile(name, text)
-		item.content = describeBytes([]byte(text)).SHA256
 	}
-	if m.logOperation("save", name, item.content); !isManifestName(name) {
-		m.writeItem(name, item)
+	if isManifestName(name) {
+		name = formatManifestName(content)
 	}
+	m.logOperation("save", name, content)
+	m.writeItem(name, content, m.operationTime)
 }
 
 func (m *restoreModel) deleteItem(name string) {
 	if m.logOperation("delete", name); isTagName(name) {
 		m.deleteResources("/v2/" + strings.Replace(name, ":", "/manifests/", 1))
-		m.renewManifest(m.items[name].content)
+		m.writeItem(formatManifestName(m.items[name].content), m.items[name].content, m.operationTime)
 	} else {
 		m.deleteResources("/v1/files/" + name)
 	}
@@ -153,22 +147,14 @@ func (m *restoreModel) restoreFromTrash(name string) {
 		delete(m.trash, name)
 	}
 	if isTagName(name) {
-		manifestName := formatManifestName(item.content)
-		manifest, isStored := m.items[manifestName]
-		if !isStored {
-			manifest = slices.MaxFunc(m.trash[manifestName], func(a, b modelItem) int { return a.ranked.Compare(b.ranked) })
-		}
-		delete(m.trash, manifestName)
-		m.writeItem(manifestName, manifest)
-	} else if _, exists := m.items[name]; exists {
-		item.ranked = time.Now()
+		delete(m.trash, formatManifestName(item.content))
 	}
-	m.writeItem(name, item)
+	m.writeItem(name, item.content, time.Time{})
 }
 
 func (m *restoreModel) changeRule() {
 	if m.rule != (modelRule{}) && m.random.IntN(3) == 0 {
-		m.rule = modelRule{}
+		m.rule, m.isPaused = modelRule{}, false
 		m.deleteResources("/v1/retention?prefix=team/")
 	} else {
 		m.rule = modelRule{time.Duration(1+m.random.IntN(20)) * time.Second, m.random.IntN(3), m.random.IntN(3) == 0}
@@ -178,48 +164,54 @@ func (m *restoreModel) changeRule() {
 	m.logOperation("rule", m.rule)
 }
 
-// addBackup creates a backup, in half of the cases as the releases before disk format 4 did.
+func (m *restoreModel) resumeRule() {
+	m.logOperation("resume")
+	m.resumeRules("team/")
+	m.isPaused = false
+}
+
+// addBackup creates a backup with arbitrary times, or with none.
 func (m *restoreModel) addBackup() {
-	backup := modelBackup{modelState{maps.Clone(m.items), m.rule}, m.createBackup(m.options), m.random.IntN(2) == 0}
-	m.repeatRandomSaves(&backup)
-	if m.logOperation("backup", len(m.backups), "old:", backup.isOld); backup.isOld {
-		backup.summary = removeImageTimes(m.t, m.options, backup.summary)
-		for name, item := range backup.items {
-			item.created = item.ranked
-			backup.items[name] = item
+	summary := rewriteRecords(m.t, m.options, m.createBackup(m.options), func(item record) {
+		switch modified := time.Now().Add(time.Duration(m.random.IntN(200)-150) * time.Second); {
+		case item.File != nil:
+			item.File.Modified = modified
+		case item.Image != nil:
+			item.Image.Modified = modified
+		default:
+			item.Tag.Modified = modified
 		}
+	})
+	if m.logOperation("backup", len(m.backups)); m.random.IntN(2) == 0 {
+		summary = removeImageTimes(m.t, m.options, summary)
 	}
-	m.backups = append(m.backups, backup)
+	m.backups = append(m.backups, modelBackup{modelState{maps.Clone(m.items), m.rule}, summary})
 }
 
 func (m *restoreModel) restoreBackup(index int) {
 	backup, mode := m.backups[index], RestoreMode{Overwrites: m.random.IntN(3) == 0}
-	mode.SkipsPolicies = mode.Overwrites // Otherwise the rule must stay as it is.
 	m.logOperation("restore", index, mode)
 	result, err := Restore(m.t.Context(), m.remote, backup.summary, m.options, mode)
 	require.NotNil(m.t, result, err)
 	var expectedFailureCount int64
-	names := slices.Sorted(maps.Keys(backup.items))
-	slices.Reverse(names) // Manifests precede tags.
-	for _, name := range names {
-		switch current, exists := m.items[name]; {
-		case current.content == backup.items[name].content:
-			if later := backup.items[name]; later.ranked.After(current.ranked) && isTagName(name) {
-				current.ranked, m.raisedCount = later.ranked, m.raisedCount+1
-				m.items[name] = current
-			}
-		case exists && !mode.Overwrites:
+	for name, item := range backup.items {
+		if current, exists := m.items[name]; exists && current.content != item.content && !mode.Overwrites {
 			expectedFailureCount++
-		default:
-			m.writeItem(name, backup.items[name])
+		} else {
+			m.writeItem(name, item.content, time.Time{})
 			m.restoredCount++
 		}
 	}
-	if !mode.SkipsPolicies && m.rule != backup.rule && m.rule != (modelRule{}) && backup.rule != (modelRule{}) {
+	switch {
+	case backup.rule == modelRule{}, backup.rule == m.rule:
+	case m.rule == modelRule{}, mode.Overwrites:
+		m.rule = backup.rule
+	default:
 		expectedFailureCount++
 	}
+	m.isPaused = m.rule != modelRule{}
 	require.Equal(m.t, expectedFailureCount, result.FailedCount, err)
-	require.Equal(m.t, m.rule != modelRule{}, len(m.readState().policies[2]) > 0)
+	require.Equal(m.t, m.isPaused, len(result.PausedRules) > 0)
 }
 
 func (m *restoreModel) applyRandomOperation() {
@@ -233,6 +225,8 @@ func (m *restoreModel) applyRandomOperation() {
 		m.changeRule()
 	case kind == 7, kind == 8:
 		m.addBackup()
+	case kind < 13 && m.isPaused:
+		m.resumeRule()
 	case kind > 17 && len(m.backups) > 0:
 		m.restoreBackup(m.random.IntN(len(m.backups)))
 	default:
@@ -249,8 +243,8 @@ func (m *restoreModel) isTagged(manifest modelItem) bool {
 	return false
 }
 
-// findRankedChild returns what keep_last counts for name, and its kind. The kind is empty if it counts nothing.
-func (m *restoreModel) findRankedChild(name string) (child, kind string) {
+// findSibling returns what keep_last counts for name, and its kind. The kind is empty if it counts nothing.
+func (m *restoreModel) findSibling(name string) (sibling, kind string) {
 	switch directory, _, isNested := strings.Cut(name[len("team/"):], "/"); {
 	case isManifestName(name) && m.rule.isUntagged && !m.isTagged(m.items[name]):
 		return name, "manifest"
@@ -264,24 +258,42 @@ func (m *restoreModel) findRankedChild(name string) (child, kind string) {
 	return name, "file"
 }
 
-func (m *restoreModel) isNewest(name string) bool {
-	child, kind := m.findRankedChild(name)
-	created, ranked := map[string]int64{}, map[string]int64{}
+// isExpired states the rule as the manual does, and ignores that a tag keeps its manifest.
+func (m *restoreModel) isExpired(name string) bool {
+	if m.rule == (modelRule{}) || m.isPaused || m.rule.isUntagged && !isManifestName(name) {
+		return false
+	}
+	own, kind := m.findSibling(name)
+	if m.rule.keepLast == 0 || kind == "" {
+		return time.Since(m.items[name].written) >= m.rule.maxAge
+	}
+	written, creations := m.items[name].written, map[string][]time.Time{}
 	for otherName, item := range m.items {
-		if other, otherKind := m.findRankedChild(otherName); otherKind == kind {
-			created[other] = min(cmp.Or(created[other], item.created.UnixMilli()), item.created.UnixMilli())
-			ranked[other] = max(ranked[other], item.ranked.UnixMilli())
+		if other, otherKind := m.findSibling(otherName); otherKind == kind {
+			if creations[other] = append(creations[other], item.created); other == own && item.written.After(written) {
+				written = item.written
+			}
 		}
 	}
-	isAmongLast := func(times map[string]int64) bool { // A tie may go either way.
-		return len(times)-slices.Index(slices.Sorted(maps.Values(times)), times[child]) <= m.rule.keepLast
+	laterCount := 0
+	for _, times := range creations {
+		if slices.MinFunc(times, time.Time.Compare).After(written) {
+			laterCount++
+		}
 	}
-	return kind != "" && isAmongLast(ranked) || (kind == "file" || kind == "directory") && isAmongLast(created)
+	return time.Since(written) >= m.rule.maxAge && laterCount >= m.rule.keepLast
 }
 
-func (m *restoreModel) isExpired(name string) bool {
-	return m.rule != modelRule{} && (!m.rule.isUntagged || isManifestName(name)) &&
-		time.Since(m.items[name].written) >= m.rule.maxAge && !m.isNewest(name)
+// requireAllExpiredAbsent runs the rule until every item has reached its age.
+func (m *restoreModel) requireAllExpiredAbsent() {
+	for m.resumeRule(); m.rule == (modelRule{}); {
+		m.changeRule()
+	}
+	time.Sleep(m.rule.maxAge + 2*roundDuration)
+	m.compareItems(true)
+	for name, item := range m.items {
+		require.False(m.t, m.isExpired(name) && !(isManifestName(name) && m.isTagged(item)), "%s has expired", name)
+	}
 }
 
 // compareItems requires the model's items, except those that have expired if allowsExpiry is set.
@@ -337,7 +349,7 @@ func (m *restoreModel) compareTrash() {
 }
 
 func TestRestoresMatchModel(t *testing.T) {
-	var expiredCount, restoredCount, raisedCount int
+	var expiredCount, restoredCount int
 	for seed := *firstModelSeed; seed < *firstModelSeed+*modelSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -351,19 +363,17 @@ func TestRestoresMatchModel(t *testing.T) {
 					time.Sleep(time.Until(time.Now().Truncate(roundDuration).Add(roundDuration + roundOffset)))
 					m.compareItems(true)
 					for start := time.Now(); time.Since(start) < roundWindow; {
-						time.Sleep(20 * time.Millisecond) // exceeds the spacing of an old backup's tags
+						time.Sleep(20 * time.Millisecond) // no two operations tie
 						m.applyRandomOperation()
 					}
 					m.compareItems(false)
 					m.compareTrash()
-					m.compareRanks()
 				}
+				m.requireAllExpiredAbsent()
 				expiredCount, restoredCount = expiredCount+m.expiredCount, restoredCount+m.restoredCount
-				raisedCount += m.raisedCount
 			})
 		})
 	}
 	require.Positive(t, expiredCount)
 	require.Positive(t, restoredCount)
-	require.Positive(t, raisedCount)
 }

@@ -22,24 +22,23 @@ type policyKind struct{ name, route string }
 var (
 	protectionKind = policyKind{"protections", "/v1/protections"}
 	ruleKind       = policyKind{"rules", "/v1/retention"}
-	// policyKinds is in the order of a restore.
-	policyKinds = []policyKind{protectionKind, {"quotas", "/v1/quotas"}, ruleKind}
+	quotaKind      = policyKind{"quotas", "/v1/quotas"}
+	policyKinds    = []policyKind{protectionKind, quotaKind, ruleKind}
 )
-
-// inheritedRulesKey is the key in Summary.Policies of the rule, if any, that Summary.Prefix inherits. No restore sets
-// that rule. The backups of the releases before disk format 4 lack the key.
-const inheritedRulesKey = "inherited_rules"
 
 func (k policyKind) fetchPolicies(ctx context.Context, remote *client.Client) ([]policy, error) {
 	var response map[string][]policy
 	err := remote.CallJSON(ctx, http.MethodGet, k.route, nil, &response)
-	return removeUsage(response[k.name]), err
+	return removeState(response[k.name]), err
 }
 
-// removeUsage deletes the fields with which the API, and so the backup of an old client, reports a quota's usage.
-func removeUsage(policies []policy) []policy {
+// removeState deletes the fields with which the API, and so an old backup, reports the usage of a quota or the state
+// of a rule.
+func removeState(policies []policy) []policy {
 	for _, p := range policies {
-		for _, field := range []string{"file_count", "logical_bytes", "trash_bytes", "upload_bytes"} {
+		for _, field := range []string{
+			"file_count", "logical_bytes", "trash_bytes", "upload_bytes", "paused", "awaits_upgrade",
+		} {
 			delete(p, field)
 		}
 	}
@@ -80,15 +79,8 @@ func (p policy) getPrefix() string { return p.getField("prefix") }
 
 func (p policy) hasSamePrefix(other policy) bool { return p.getPrefix() == other.getPrefix() }
 
-func comparePrefixes(a, b policy) int { return strings.Compare(a.getPrefix(), b.getPrefix()) }
-
 func (p policy) isEqual(other policy) bool {
 	return p.hasSamePrefix(other) && p.formatQuery() == other.formatQuery()
-}
-
-// overlaps reports whether some path is under both policies.
-func (p policy) overlaps(other policy) bool {
-	return havePathInCommon(p.getPrefix(), other.getPrefix())
 }
 
 // getField returns a string field unquoted, and any other as JSON.
@@ -115,23 +107,22 @@ func (p policy) formatQuery() string {
 }
 
 // formatCommandHint returns the end of a message about p: for a rule, the shell command that sets it.
-func (p plannedPolicy) formatCommandHint() string {
+func (k policyKind) formatCommandHint(p policy) string {
 	var rule schema.Rule
-	if data, _ := json.Marshal(p.policy); p.kind != ruleKind || json.Unmarshal(data, &rule) != nil {
+	if data, _ := json.Marshal(p); k != ruleKind || json.Unmarshal(data, &rule) != nil {
 		return " (" + p.formatQuery() + ")"
 	}
-	words := rule.ListOptions()
-	if rule.Prefix == "" {
-		words = append(words, "--all-paths")
-	}
-	words = append(words, formatPrefixArgument(rule.Prefix), rule.MaxAge)
+	words := append(rule.ListOptions(), formatPrefixArguments(rule.Prefix), rule.MaxAge)
 	return "; to set it, run: dedupvol retention set " + strings.Join(words, " ")
 }
 
-// formatPrefixArgument quotes prefix for a shell, as the first argument after a command's flags.
-func formatPrefixArgument(prefix string) string {
+// formatPrefixArguments quotes prefix for a shell, as the first argument after the flags of a policy's command.
+func formatPrefixArguments(prefix string) string {
 	quoted := "'" + strings.ReplaceAll(prefix, "'", `'\''`) + "'"
-	if strings.HasPrefix(prefix, "-") {
+	switch {
+	case prefix == "":
+		return "--all-paths " + quoted
+	case strings.HasPrefix(prefix, "-"):
 		return "-- " + quoted
 	}
 	return quoted
@@ -146,16 +137,13 @@ func (c *creator) copyPolicies(ctx context.Context) error {
 		c.OnWarning(errors.New("policies are left out, because the token lacks the admin grant"))
 		return nil
 	}
-	policies := map[string][]policy{inheritedRulesKey: nil}
+	policies := map[string][]policy{}
 	for _, kind := range policyKinds {
 		all, err := kind.fetchPolicies(ctx, c.remote)
 		if err != nil {
 			return err
 		}
 		policies[kind.name] = kind.selectPolicies(all, c.Prefix)
-		if rule := findInheritedRule(all, c.Prefix); kind == ruleKind && rule != nil {
-			policies[inheritedRulesKey] = []policy{rule}
-		}
 	}
 	c.segments.summary.Policies = policies
 	return nil

@@ -61,38 +61,19 @@ func TestPrefixKeepsItsInheritedProtection(t *testing.T) {
 	}
 }
 
-func TestNoRuleRunsWithoutThePoliciesThatLimitIt(t *testing.T) {
+func TestPausedRulesPrecedeTheDataAndOtherPoliciesFollowIt(t *testing.T) {
 	source := startCluster(t)
 	source.saveFile("team/a/file", "1")
 	source.setPolicies("retention?prefix=team/&max_age=1h", "retention?prefix=team/a/&max_age=1y",
 		"protections?prefix=team/b/&immutable=true", "quotas?prefix=team/&quota_bytes=1")
-	options, warnings := newOptions(directoryStore{t.TempDir()})
+	options, _ := newOptions(directoryStore{t.TempDir()})
 	source.createBackup(options)
-
-	t.Run("empty cluster", func(t *testing.T) {
-		writes, err := startCluster(t).restoreAndListWrites(options)
-		require.NoError(t, err)
-		require.Equal(t, []string{
-			"batch/write", "protections team/b/", "quotas team/", "retention team/a/", "retention team/",
-		}, writes)
-	})
-	t.Run("cluster with the parent rule", func(t *testing.T) {
-		destination := startCluster(t)
-		destination.setPolicies("retention?prefix=team/&max_age=1h")
-		writes, err := destination.restoreAndListWrites(options)
-		require.NoError(t, err)
-		require.Equal(t, []string{
-			"protections team/b/", "retention team/a/", "batch/write", "quotas team/", "retention team/",
-		}, writes)
-	})
-	t.Run("cluster with another protection", func(t *testing.T) {
-		destination := startCluster(t)
-		destination.setPolicies("protections?prefix=team/b/&trash_age=1s")
-		writes, err := destination.restoreAndListWrites(options)
-		require.ErrorContains(t, err, "left out 2 items")
-		require.Contains(t, warnings.String(), `the protection of "team/b/"`)
-		require.Equal(t, []string{"batch/write", "quotas team/", "retention team/a/"}, writes)
-	})
+	writes, err := startCluster(t).restoreAndListWrites(options)
+	require.NoError(t, err)
+	require.Equal(t, []string{
+		"retention/pause team/", "retention team/", "retention team/a/", "batch/read", "batch/write", "protections team/b/",
+		"quotas team/",
+	}, writes)
 }
 
 func TestRestoreReportsOtherAttributes(t *testing.T) {

@@ -32,6 +32,8 @@ type RestoreResult struct {
 	PolicyCount int64 `json:"policy_count"`
 	// FailedCount is the number of items that are damaged in the backup, or were not overwritten.
 	FailedCount int64 `json:"failed_count"`
+	// PausedRules has the prefixes of the retention rules that overlap the restore, and wait to be resumed.
+	PausedRules []string `json:"paused_rules,omitempty"`
 }
 
 type restorer struct {
@@ -40,15 +42,13 @@ type restorer struct {
 	mode    RestoreMode
 	isAdmin bool
 	canLink bool
-	// canRaiseRanks is that of schema.ClusterDescription.
-	canRaiseRanks bool
 	// uploaded holds contents that this run has saved.
 	uploaded *lru.Cache[content, struct{}]
 	summary  *Summary
-	// result and restoredUsage are guarded by job.mu.
+	// initialPolicies holds the cluster's policies from before the data.
+	initialPolicies map[policyKind][]policy
+	// result is guarded by job.mu.
 	result RestoreResult
-	// restoredUsage is the part of result under the prefix of each policy that may delete data.
-	restoredUsage map[string]*restoredUsage
 }
 
 // Restore saves the records of a backup, and deletes nothing. Each save declares its hash, so the cluster
@@ -61,38 +61,27 @@ func Restore(
 	if err != nil {
 		return nil, err
 	}
-	cluster, err := fetchDescription(ctx, remote)
-	if err != nil {
-		return nil, err
-	}
 	r := restorer{job: newJob(options), remote: remote, mode: mode, summary: summary}
 	r.result.ID = summary.ID
 	r.isAdmin, r.canLink = slices.Contains(grants, "admin"), slices.Contains(grants, "link")
-	r.canRaiseRanks = cluster.CanRaiseRanks
 	r.uploaded, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
-	r.restoredUsage = map[string]*restoredUsage{}
 	if !r.isAdmin {
-		options.OnWarning(errors.New("S3 headers are left out, because the token lacks the admin grant"))
+		options.OnWarning(errors.New("retention is not paused and S3 headers are left out, because the token lacks the admin grant"))
 	}
 	if summary.LostCount > 0 {
 		options.OnWarning(fmt.Errorf("the backup lacks %d lost files or images, which an earlier one may have",
 			summary.LostCount))
 	}
-	plan, err := r.planPolicies(ctx, summary)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.suspendRetention(ctx, plan); err != nil {
-		return nil, err
-	}
-	if err := r.setPolicies(ctx, plan, plan.beforeData); err != nil {
+	if err := r.prepareRetention(ctx); err != nil {
 		return nil, err
 	}
 	if err := r.visitSegments(ctx, summary, r.restoreSegment); err != nil {
 		return nil, err
 	}
-	if err := r.setPolicies(ctx, plan, plan.afterData); err != nil {
-		return nil, err
+	for _, kind := range []policyKind{protectionKind, quotaKind} {
+		if err := r.restorePolicies(ctx, kind); err != nil {
+			return nil, err
+		}
 	}
 	if r.result.FailedCount = r.failureCount; r.failureCount > 0 {
 		return &r.result, fmt.Errorf("the restore left out %d items", r.failureCount)
@@ -101,13 +90,14 @@ func Restore(
 }
 
 // planStages groups records into stages that must run in order. The sequences of one stage are independent.
-// The tags of a repository form one sequence, so that they keep the order of their ages.
+// The tags of a manifest form one sequence, because each push of one rewrites it.
 func planStages(records []record) (stages [][][]record) {
-	sequencesByHeight, tagsByRepository := map[int][][]record{}, map[string][]record{}
+	sequencesByHeight, tagsByImage := map[int][][]record{}, map[string][]record{}
 	for _, r := range records {
 		switch {
 		case r.Tag != nil:
-			tagsByRepository[r.Tag.Repository] = append(tagsByRepository[r.Tag.Repository], r)
+			image := r.Tag.Repository + "@" + r.Tag.Digest
+			tagsByImage[image] = append(tagsByImage[image], r)
 		case r.Image != nil:
 			sequencesByHeight[r.Image.Height] = append(sequencesByHeight[r.Image.Height], []record{r})
 		default:
@@ -117,15 +107,17 @@ func planStages(records []record) (stages [][][]record) {
 	for _, height := range slices.Sorted(maps.Keys(sequencesByHeight)) {
 		stages = append(stages, sequencesByHeight[height])
 	}
-	return append(stages, slices.Collect(maps.Values(tagsByRepository)))
+	return append(stages, slices.Collect(maps.Values(tagsByImage)))
 }
 
 func (r *restorer) restoreSegment(ctx context.Context, records []record) error {
-	records, err := r.restoreSmallFiles(ctx, records)
+	records, err := r.restoreIdenticalFiles(ctx, records)
+	if err == nil {
+		records, err = r.restoreSmallFiles(ctx, records)
+	}
 	if err != nil {
 		return err
 	}
-	r.assignMissingTimes(records)
 	for _, sequences := range planStages(records) {
 		err := r.runParallel(ctx, len(sequences), func(ctx context.Context, index int) error {
 			return r.restoreSequence(ctx, sequences[index])
@@ -154,7 +146,6 @@ func (r *restorer) recordOutcome(ctx context.Context, item record, err error) er
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.result.addRecord(item)
-		r.addRestoredUsage(item)
 	case errors.Is(err, client.ErrHashMismatch), errors.Is(err, client.ErrContentMissing):
 		r.reportFailure(item.getName(), fmt.Errorf("%w: %w", errDamaged, err))
 	case errors.Is(err, errDamaged), errors.Is(err, errDiffers), errors.Is(err, errUnstable), IsRefusal(err):

@@ -26,8 +26,8 @@ func (r *restorer) restoreFile(ctx context.Context, file *client.File) error {
 // buildOptions returns the options that create file if its path is absent.
 func (r *restorer) buildOptions(file *client.File) *client.WriteOptions {
 	options := &client.WriteOptions{
-		SHA256: file.SHA256, Modified: file.Modified, Created: file.Created, RankTime: file.RankTime,
-		TrustsSHA256: true, IfNoneMatch: "*", Metadata: map[string]string{}, Headers: map[string]string{},
+		SHA256: file.SHA256, Modified: file.Modified, TrustsSHA256: true, IfNoneMatch: "*",
+		Metadata: map[string]string{}, Headers: map[string]string{},
 	}
 	// An old backup has no Latin1Headers, but only a conversion can have made its attributes exceed the limit.
 	isConverted := len(file.Latin1Headers) == 0 && measureAttributes(file) > core.MaxAttributesSize
@@ -77,7 +77,7 @@ func measureAttributes(file *client.File) int {
 }
 
 // resolvePrecondition returns saveErr, unless the save may have found an existing path. That is a success if it equals
-// file and has its bytes. A quota can refuse a save before its precondition is checked.
+// file, has its bytes and is renewed. A quota can refuse a save before its precondition is checked.
 func (r *restorer) resolvePrecondition(ctx context.Context, file *client.File, saveErr error) error {
 	lastErr := errUnstable
 	for range maxReadAttempts {
@@ -94,12 +94,18 @@ func (r *restorer) resolvePrecondition(ctx context.Context, file *client.File, s
 		case err != nil:
 			return err
 		case difference == "":
-			if err = r.confirmContent(ctx, file); !isLost(err) {
-				return err
-			} else if isOverQuota {
-				return fmt.Errorf("the cluster has lost its content: %w", saveErr)
+			if err = r.confirmContent(ctx, file); err == nil {
+				_, err = r.remote.Copy(ctx, file.Path, file.Path, buildRenewalOptions(&existing))
 			}
-			lastErr = fmt.Errorf("%w, and the restore could not replace it: %s", client.ErrCorrupt, err.Error())
+			switch {
+			case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrPrecondition): // changed since the comparison
+			case !isLost(err):
+				return err
+			case isOverQuota:
+				return fmt.Errorf("the cluster has lost its content: %w", saveErr)
+			default:
+				lastErr = fmt.Errorf("%w, and the restore could not replace it: %s", client.ErrCorrupt, err.Error())
+			}
 		case !r.mode.Overwrites:
 			return fmt.Errorf("%w: its %s differs", errDiffers, difference)
 		default:
@@ -128,9 +134,6 @@ func (r *restorer) confirmContent(ctx context.Context, file *client.File) error 
 	if err == nil {
 		defer reader.Close()
 		_, err = io.Copy(io.Discard, reader)
-	}
-	if errors.Is(err, client.ErrNotFound) { // The path was deleted after it had been compared.
-		return nil
 	}
 	return err
 }

@@ -3,14 +3,9 @@ package backup
 import (
 	"encoding/json"
 	"net/http"
-	"strings"
 	"testing"
-	"time"
 
-	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wutong-build/dedupvol/client"
 )
 
 func TestRestoreShortensNoTrash(t *testing.T) {
@@ -49,66 +44,19 @@ func TestUsageInAnOldBackupIsNoPartOfItsQuota(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestRestoreSetsNoPolicyThatDeletesExistingData(t *testing.T) {
-	cluster := startCluster(t)
-	image := cluster.pushImage("config", "v1")
-	cluster.pushManifest(imagespec.MediaTypeImageIndex, map[string]any{"manifests": []any{image}, "subject": image})
-	cluster.saveFile("team/a/old", "1")
-	cluster.setPolicies("retention?prefix=team/a&max_age=1h", "retention?prefix=team/b/&max_age=1s",
-		"retention?prefix=team/c/&max_age=1h", "protections?prefix=team/c/&trash_age=1s")
-	options, warnings := newOptions(directoryStore{t.TempDir()})
-	cluster.createBackup(options)
-	startWithData := func() testCluster {
-		destination := startCluster(t)
-		require.NoError(t, destination.restoreLatest(options, RestoreMode{SkipsPolicies: true}))
-		return destination
-	}
-	require.NoError(t, startWithData().restoreLatest(options, RestoreMode{}), "the backup has all that the rule covers")
-
-	cluster = startWithData()
-	cluster.setPolicies("retention?prefix=team/c/&max_age=1h", "protections?prefix=team/c/&trash_age=1s&immutable=true")
-	for _, path := range []string{"team/a/new", "team/b/new", "team/c/new"} {
-		cluster.saveFile(path, "in no backup")
-	}
-	expected := cluster.readState()
-	require.ErrorContains(t, cluster.restoreLatest(options, RestoreMode{}), "left out 3 items")
-	require.Equal(t, expected, cluster.readState())
-
-	time.Sleep(time.Second) // the shortest age of a rule
-	warnings.Reset()
-	require.ErrorContains(t, cluster.restoreLatest(options, RestoreMode{Overwrites: true}), "left out 2 items")
-	require.Regexp(t, `(?s)"team/c/": protections.*"team/b/": rules`, warnings.String())
-}
-
 func TestRestoreKeepsPolicyThatChangesDuringIt(t *testing.T) {
 	cluster := startCluster(t)
 	cluster.saveFile("team/file", "1")
-	cluster.setPolicies("retention?prefix=team/&max_age=1h")
+	cluster.setPolicies("retention?prefix=team/&max_age=1h", "protections?prefix=team/&trash_age=1h")
 	options, _ := newOptions(directoryStore{t.TempDir()})
 	cluster.createBackup(options)
 	proxied := cluster.useProxy(cluster.RootToken, func(_ http.ResponseWriter, r *http.Request) bool {
 		if r.URL.Path == "/v1/batch/write" {
-			cluster.setPolicies("retention?prefix=team/&max_age=1y")
+			cluster.setPolicies("retention?prefix=team/&max_age=1y", "protections?prefix=team/&trash_age=1y")
 		}
 		return false
 	})
-	require.ErrorContains(t, proxied.restoreLatest(options, RestoreMode{}), "left out 1 items")
-	require.Equal(t, "1y", cluster.readState().policies[2][0].getField("max_age"))
-}
-
-func TestRemovedRuleStaysRemovedIfItWouldDeleteRestoredFiles(t *testing.T) {
-	source, destination := startCluster(t), startCluster(t)
-	_, err := source.remote.Put(t.Context(), "team/old", strings.NewReader("1"),
-		&client.WriteOptions{Modified: time.Now().Add(-2 * time.Hour)})
-	require.NoError(t, err)
-	source.setPolicies("retention?prefix=team/&max_age=1h")
-	options, warnings := newOptions(directoryStore{t.TempDir()})
-	source.createBackup(options)
-	require.NoError(t, destination.restoreLatest(options, RestoreMode{}))
-	require.Equal(t, source.readState(), destination.readState())
-
-	source.deleteResources("/v1/files/team/old", "/v1/retention?prefix=team/")
-	require.NoError(t, source.restoreLatest(options, RestoreMode{}))
-	require.Empty(t, source.readState().policies[2])
-	require.Contains(t, warnings.String(), "stays removed")
+	require.ErrorContains(t, proxied.restoreLatest(options, RestoreMode{Overwrites: true}), "left out 1 items")
+	require.Equal(t, map[string]string{"team/": "1y paused"}, cluster.listRuleStates())
+	require.Equal(t, "1y", cluster.readState().policies[0][0].getField("trash_age"))
 }

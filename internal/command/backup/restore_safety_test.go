@@ -1,9 +1,7 @@
 package backup
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -60,66 +58,41 @@ func (c testCluster) listImageTimes() (names []string, timesByDigest map[string]
 	return names, timesByDigest
 }
 
-// removeImageTimes returns summary as the releases before disk format 4 wrote it.
-func removeImageTimes(t *testing.T, options Options, summary *Summary) *Summary {
-	old := &Summary{Started: summary.Started, Finished: summary.Finished, Policies: summary.Policies}
-	writer := segmentWriter{store: options.Store, summary: old}
+// rewriteRecords returns a copy of summary with the records that change has modified.
+func rewriteRecords(t *testing.T, options Options, summary *Summary, change func(record)) *Summary {
+	copied := &Summary{Started: summary.Started, Finished: summary.Finished, Policies: summary.Policies}
+	writer := segmentWriter{store: options.Store, summary: copied}
 	err := newJob(options).visitSegments(t.Context(), summary, func(ctx context.Context, records []record) error {
 		for _, item := range records {
-			zeroTime := `{"image": {"modified": "0001-01-01T00:00:00Z", "referrer_mark": ""}}`
-			if item.File != nil {
-				item.File.Modified = cmp.Or(item.File.RankTime, item.File.Modified)
-				item.File.Created, item.File.RankTime = time.Time{}, time.Time{}
-				continue
-			} else if item.Tag != nil {
-				zeroTime = strings.Replace(zeroTime, "image", "tag", 1)
-				item.Tag.EstimateSource, item.Tag.EstimatedTime, item.Tag.LaterPush = "", time.Time{}, time.Time{}
-			}
-			require.NoError(t, json.Unmarshal([]byte(zeroTime), &item))
+			change(item)
 		}
 		return writer.addRecords(ctx, records)
 	})
 	require.NoError(t, err)
 	require.NoError(t, writer.flushSegment(t.Context()))
-	return writer.summary
+	return copied
 }
 
-func TestRestoredImagesKeepTheirRanks(t *testing.T) {
-	cluster, destination := startCluster(t), startCluster(t)
-	pushImages := func(tags ...string) {
-		for _, tag := range tags {
-			cluster.pushImage(tag, tag)
-			time.Sleep(3 * time.Millisecond) // times are in milliseconds
+// removeImageTimes returns summary as the releases before disk format 4 wrote it.
+func removeImageTimes(t *testing.T, options Options, summary *Summary) *Summary {
+	return rewriteRecords(t, options, summary, func(item record) {
+		if item.Image != nil {
+			item.Image.Modified, item.Image.ReferrerMark = time.Time{}, ""
+		} else if item.Tag != nil {
+			item.Tag.Modified = time.Time{}
 		}
-	}
-	pushImages("v1", "v2", "v3")
-	options, _ := newOptions(directoryStore{t.TempDir()})
-	summary := cluster.createBackup(options)
-	require.NoError(t, destination.restoreLatest(options, RestoreMode{}))
-	_, expectedTimes := cluster.listImageTimes()
-	_, restoredTimes := destination.listImageTimes()
-	require.Equal(t, expectedTimes, restoredTimes)
+	})
+}
 
-	pushImages("v4")
-	for _, restored := range []*Summary{summary, removeImageTimes(t, options, summary)} {
-		cluster.deleteResources("/v2/team/app/manifests/v1", "/v2/team/app/manifests/v3")
-		_, err := Restore(t.Context(), cluster.remote, restored, options, RestoreMode{})
-		require.NoError(t, err)
-		if names, _ := cluster.listImageTimes(); restored == summary {
-			require.Equal(t, []string{"v1", "v2", "v3", "v4"}, names)
-		}
-	}
-	time.Sleep(time.Second) // the shortest age of a rule
-	// The old backup proves that v1 is older than v2, but not that v3 is newer than the cluster's v2.
-	for keepLastCount, expected := range map[string][]string{"1": {"v1", "v2", "v3"}, "2": {"v1"}, "3": {"v1"}} {
-		var preview schema.RulePreview
-		route := "/v1/retention/preview?prefix=team/&max_age=1s&keep_last=" + keepLastCount
-		require.NoError(t, cluster.remote.CallJSON(t.Context(), http.MethodGet, route, nil, &preview))
-		for _, tag := range []string{"v1", "v2", "v3", "v4"} {
-			isDeleted := slices.Contains(preview.ImageExamples, testRepository+":"+tag)
-			require.Equal(t, slices.Contains(expected, tag), isDeleted, "%s with keep_last=%s", tag, keepLastCount)
-		}
-	}
+func TestRestoredImagesKeepTheirModificationTimes(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
+		primary.pushSpacedImages("v3", "v1", "v2")
+		standby.restoreSummary(primary.createBackup(options), options, RestoreMode{})
+		_, expectedTimes := primary.listImageTimes()
+		names, restoredTimes := standby.listImageTimes()
+		require.Equal(t, expectedTimes, restoredTimes)
+		require.Equal(t, []string{"v3", "v1", "v2"}, names)
+	})
 }
 
 func TestRestoreKeepsTagThatIsNewOrUnreadable(t *testing.T) {

@@ -21,7 +21,7 @@ func TestTimesThatAWriterRestoresWeakenNoPolicy(t *testing.T) {
 		saveDated := func(path, text string, years int) error {
 			date := time.Now().AddDate(years, 0, 0)
 			_, err := writer.remote.Put(t.Context(), path, strings.NewReader(text),
-				&client.WriteOptions{Created: date.Add(-time.Hour), Modified: date})
+				&client.WriteOptions{Modified: date})
 			return err
 		}
 		cluster.setPolicies("retention?prefix=team/&max_age=30s", "protections?prefix=team/&trash_age=1h",

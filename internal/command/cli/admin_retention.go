@@ -25,7 +25,7 @@ func newRetentionCommand() *cli.Command {
 				&cli.BoolFlag{Name: "since-read", Usage: "measure the age from the last read or write"},
 				&cli.IntFlag{
 					Name: "keep-last", Config: cli.IntegerConfig{Base: 10},
-					Usage: "keep the newest `N` directories under PREFIX, and tags of each repository",
+					Usage: "keep a directory, file or tag until `N` others were created after its last write",
 				},
 				&cli.BoolFlag{Name: "untagged", Usage: "delete only images without a tag"},
 				&cli.BoolFlag{Name: "files-only", Usage: "delete no images"},
@@ -35,27 +35,105 @@ func newRetentionCommand() *cli.Command {
 			},
 			Before: requirePolicyPrefix, Action: setRetentionRule,
 		},
-		newListingCommand("list the rules", "/v1/retention", func(w io.Writer, list *schema.RuleList) {
-			fmt.Fprintln(w, "PREFIX\tAGE\tOPTIONS")
-			for _, rule := range list.Rules {
-				fmt.Fprintf(w, "%q\t%s\t%s\n", rule.Prefix, rule.MaxAge, strings.Join(rule.ListOptions(), " "))
-			}
-		}),
+		newListingCommand("list the rules", "/v1/retention", printRules),
+		{
+			Name: "pause", Usage: "stop all rules that cover any path under a prefix", ArgsUsage: "PREFIX",
+			Flags: []cli.Flag{newAllPathsFlag(), newJSONFlag()}, Before: requirePolicyPrefix, Action: setRulePause,
+		},
+		{
+			Name: "resume", Usage: "resume the paused rules of a prefix and of all longer ones", ArgsUsage: "PREFIX",
+			Flags: []cli.Flag{
+				&cli.BoolFlag{Name: "dry-run", Usage: "show what each rule would delete now, and resume none"},
+				newAllPathsFlag(), newJSONFlag(),
+			},
+			Before: requirePolicyPrefix, Action: resumeRules,
+		},
 		newPolicyRemovalCommand("remove the rule for a prefix", "/v1/retention"),
 	}}
 }
 
-func setRetentionRule(ctx context.Context, command *cli.Command) error {
-	query := url.Values{
-		"prefix":     {command.Args().Get(0)},
-		"max_age":    {command.Args().Get(1)},
-		"since_read": {strconv.FormatBool(command.Bool("since-read"))},
-		"keep_last":  {strconv.Itoa(command.Int("keep-last"))},
-		"untagged":   {strconv.FormatBool(command.Bool("untagged"))},
-		"files_only": {strconv.FormatBool(command.Bool("files-only"))},
-	}.Encode()
+func printRules(w io.Writer, list *schema.RuleList) {
+	fmt.Fprintln(w, "PREFIX\tAGE\tOPTIONS\tSTATE")
+	for _, rule := range list.Rules {
+		fmt.Fprintf(w, "%q\t%s\t%s\t%s\n",
+			rule.Prefix, rule.MaxAge, strings.Join(rule.ListOptions(), " "), rule.FormatState())
+	}
+}
+
+// setRulePause calls the route that has the name of command.
+func setRulePause(ctx context.Context, command *cli.Command) error {
+	route := "/v1/retention/" + command.Name + "?prefix=" + url.QueryEscape(command.Args().First())
+	return printResponse(ctx, command, http.MethodPost, route, nil, new(schema.RuleList), printRules)
+}
+
+// rulePreview is a record of "retention resume --dry-run".
+type rulePreview struct {
+	Prefix string `json:"prefix"`
+	schema.RulePreview
+}
+
+func resumeRules(ctx context.Context, command *cli.Command) error {
 	if !command.Bool("dry-run") {
-		return callAPI(ctx, command, http.MethodPut, "/v1/retention?"+query, nil, nil)
+		return setRulePause(ctx, command)
+	}
+	var list schema.RuleList
+	if err := callAPI(ctx, command, http.MethodGet, "/v1/retention", nil, &list); err != nil {
+		return err
+	}
+	var previews []rulePreview
+	for _, rule := range list.Rules {
+		if !rule.Paused || !strings.HasPrefix(rule.Prefix, command.Args().First()) {
+			continue
+		}
+		preview, route := rulePreview{Prefix: rule.Prefix}, "/v1/retention/preview?"+formatRuleQuery(rule)
+		if err := callAPI(ctx, command, http.MethodGet, route, nil, &preview.RulePreview); err != nil {
+			return err
+		}
+		previews = append(previews, preview)
+	}
+	if len(previews) == 0 {
+		fmt.Fprintf(command.Root().ErrWriter, "dedupvol: no rule under %q is paused\n", command.Args().First())
+	}
+	return printRecords(command, "", previews, func(w io.Writer, preview rulePreview) {
+		fmt.Fprintf(w, "%q: ", preview.Prefix)
+		printPreview(w, &preview.RulePreview)
+	})
+}
+
+func formatRuleQuery(rule schema.Rule) string {
+	return url.Values{
+		"prefix":     {rule.Prefix},
+		"max_age":    {rule.MaxAge},
+		"since_read": {strconv.FormatBool(rule.SinceRead)},
+		"keep_last":  {strconv.Itoa(rule.KeepLast)},
+		"untagged":   {strconv.FormatBool(rule.Untagged)},
+		"files_only": {strconv.FormatBool(rule.FilesOnly)},
+	}.Encode()
+}
+
+// warnOfInactiveRule tells the operator who has set the rule of prefix if that deletes nothing yet.
+func warnOfInactiveRule(ctx context.Context, command *cli.Command, prefix string) {
+	var list schema.RuleList
+	_ = callAPI(ctx, command, http.MethodGet, "/v1/retention", nil, &list) // The rule is set in any case.
+	for _, rule := range list.Rules {
+		if rule.Prefix == prefix && (rule.Paused || rule.AwaitsUpgrade) {
+			fmt.Fprintf(command.Root().ErrWriter, "dedupvol: the rule deletes nothing until you run `dedupvol %s`\n",
+				rule.GetActivatingCommand())
+		}
+	}
+}
+
+func setRetentionRule(ctx context.Context, command *cli.Command) error {
+	query := formatRuleQuery(schema.Rule{
+		Prefix: command.Args().Get(0), MaxAge: command.Args().Get(1), SinceRead: command.Bool("since-read"),
+		KeepLast: command.Int("keep-last"), Untagged: command.Bool("untagged"), FilesOnly: command.Bool("files-only"),
+	})
+	if !command.Bool("dry-run") {
+		err := callAPI(ctx, command, http.MethodPut, "/v1/retention?"+query, nil, nil)
+		if err == nil {
+			warnOfInactiveRule(ctx, command, command.Args().First())
+		}
+		return err
 	}
 	return printResponse(ctx, command, http.MethodGet, "/v1/retention/preview?"+query, nil,
 		new(schema.RulePreview), printPreview)

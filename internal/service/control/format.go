@@ -44,7 +44,7 @@ type record struct {
 	DomainChangeCount uint64
 	// RuleName is set in the tombstone of an OIDC rule, so that its removal can be repeated by name.
 	RuleName string
-	// NeverHadRule means that the prefix of Policy has never had a retention rule. It is false if that is unknown.
+	// NeverHadRule means that the prefix of Policy has never had a retention rule. Only core.Version4 sets and reads it.
 	NeverHadRule bool
 	// PreviousBootID is the boot ID that Member has last replaced by a registration of its own.
 	PreviousBootID string

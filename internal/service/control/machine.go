@@ -52,6 +52,7 @@ func (s *Service) NewMachine(tasks ...multiraft.Task) multiraft.HostedMachine {
 	handleCommand(machine, issueTokenCommand, applyIssueToken)
 	handleCommand(machine, deleteCommand, applyDelete)
 	handleCommand(machine, updatePolicyCommand, applyUpdatePolicy)
+	handleCommand(machine, setPauseCommand, applySetPause)
 	handleCommand(machine, restoreCommand, applyRestore)
 	restoreCommand.RunOnForcedRecovery(machine, s.mirror.listRestoreRequests)
 	changesQuery.Handle(machine,

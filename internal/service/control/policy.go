@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -34,13 +35,6 @@ var updatePolicyCommand = fsm.NewCommand[policyUpdate, codec.Empty](shard.Contro
 // values remove the parts, or give core.ErrNotFound if none was set.
 func (s *Service) UpdatePolicy(ctx context.Context, parts PolicyParts, values core.Policy) error {
 	return submitCommand(ctx, s, updatePolicyCommand, &policyUpdate{Parts: parts | isFromFormat4, Values: values})
-}
-
-// IsRuleRemoved reports whether prefix has no retention rule, and may have had one. The record of a policy is never
-// deleted, but before disk format 4 it did not show which parts it had lost.
-func (m *Mirror) IsRuleRemoved(prefix core.Path) bool {
-	stored := m.getRecord(policyPrefix + string(prefix))
-	return stored.Version != 0 && !stored.NeverHadRule && (stored.Policy == nil || !stored.Policy.HasRetention())
 }
 
 // ListPolicies returns the policies, which the caller must not modify.
@@ -79,7 +73,7 @@ func applyUpdatePolicy(tx *fsm.Transaction, update *policyUpdate) error {
 		stored.Policy = nil
 	}
 	isNewRecord := stored.Version == 0 && update.Parts&isFromFormat4 != 0
-	stored.NeverHadRule = (stored.NeverHadRule || isNewRecord) && !merged.HasRetention()
+	stored.NeverHadRule = tx.Version() < core.Version5 && (stored.NeverHadRule || isNewRecord) && !merged.HasRetention()
 	if update.Parts&isFromFormat4 != 0 && previous.HasRetention() && !merged.HasRetention() {
 		transferToEnclosingRule(tx, &previous) // first, so that no mirror has the removal without it
 	}
@@ -123,6 +117,7 @@ func (u *policyUpdate) mergeInto(policy core.Policy, now core.Timestamp) core.Po
 		policy.IsSinceRead = values.IsSinceRead
 		policy.KeepLastCount = values.KeepLastCount
 		policy.IsUntaggedOnly, policy.CoversImages = values.IsUntaggedOnly, values.CoversImages
+		policy.IsPaused = values.HasRetention() && (policy.IsPaused || values.IsPaused) // Only SetRulePause resumes.
 	}
 	if u.Parts&QuotaPart != 0 {
 		policy.QuotaBytes = values.QuotaBytes
@@ -137,13 +132,21 @@ func (u *policyUpdate) mergeInto(policy core.Policy, now core.Timestamp) core.Po
 }
 
 func countPolicies(tx *fsm.Transaction, isCounted func(*core.Policy) bool) (count int) {
-	for stored := range scanRecords(&tx.Reader, makeNameRow(policyPrefix)) {
-		if !strings.HasPrefix(stored.Name, policyPrefix) {
-			break
-		}
-		if stored.Policy != nil && isCounted(stored.Policy) {
+	for stored := range scanPolicies(tx) {
+		if isCounted(stored.Policy) {
 			count++
 		}
 	}
 	return count
+}
+
+// scanPolicies yields the records that have a Policy.
+func scanPolicies(tx *fsm.Transaction) iter.Seq[*record] {
+	return func(yield func(*record) bool) {
+		for stored := range scanRecords(&tx.Reader, makeNameRow(policyPrefix)) {
+			if !strings.HasPrefix(stored.Name, policyPrefix) || stored.Policy != nil && !yield(stored) {
+				return
+			}
+		}
+	}
 }

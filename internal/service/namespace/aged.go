@@ -62,8 +62,8 @@ func (u *usageIndexes) serveAged(
 	_ context.Context, reader *fsm.Reader, start shard.Key, request *agedRequest,
 ) (AgedPage, error) {
 	page := AgedPage{NextExpiry: math.MaxInt64}
-	checkExpiry := func(file *core.File) bool {
-		expiry := request.Rule.ComputeExpiry(file)
+	checkExpiry := func(item core.RetentionItem) bool {
+		expiry := request.Rule.ComputeExpiry(item)
 		if expiry > request.Now {
 			page.NextExpiry = min(page.NextExpiry, expiry)
 		}
@@ -72,7 +72,7 @@ func (u *usageIndexes) serveAged(
 	rowCount, responseSize := 0, 0
 	for _, next := range u.getBlocks(reader, keyRange{start, request.End}) {
 		// A read only postpones an expiry. The minLastWrite of a block of trashed links would overflow.
-		if !checkExpiry(&core.File{Modified: min(next.minLastWrite, request.Now+1)}) {
+		if !checkExpiry(core.RetentionItem{LastWrite: min(next.minLastWrite, request.Now+1)}) {
 			continue
 		}
 		for file := range scanRange(reader, next.keyRange) {
@@ -80,7 +80,7 @@ func (u *usageIndexes) serveAged(
 				page.Next = file.Path
 				return page, nil
 			}
-			if checkExpiry(file) {
+			if checkExpiry(file.GetRetentionItem()) {
 				page.Files, responseSize = append(page.Files, *file), responseSize+file.Msgsize()
 			}
 		}

@@ -46,8 +46,8 @@ func (w linkWriter) replaceLink(tx *fsm.Transaction, key shard.Key, request *lin
 		return linkResult{}, err
 	}
 	var protection core.Protection
-	isOverwrite := false
-	if current != nil && !isRewrite(tx, current, file) {
+	isOverwrite, isUnchanged := false, current != nil && isRestoreOfCurrent(tx, current, file)
+	if current != nil && !isUnchanged && !isRewrite(tx, current, file) {
 		protection, isOverwrite = findProtection(&tx.Reader, current), isNamedByUser(current)
 	}
 	// The registry names the ref of a signature tag only if the new manifest keeps all signatures.
@@ -66,41 +66,16 @@ func (w linkWriter) replaceLink(tx *fsm.Transaction, key shard.Key, request *lin
 	default:
 		w.retireLink(tx, current, cmp.Or(protection.TrashAge, request.FallbackTrashAge))
 	}
-	request.setTimes(core.Path(key), current, tx)
+	if tx.Version() >= core.Version5 {
+		setTimes(tx, core.Path(key), file, current)
+	} else {
+		request.setVersion4Times(tx, core.Path(key), current)
+	}
+	if isUnchanged {
+		file.MD5, file.IsFromTrash = current.MD5, current.IsFromTrash
+	}
 	w.insertLink(tx, key, request)
 	return newLinkResult(file, isOverwrite), nil
-}
-
-// setTimes completes the times of r.File, whose Path is not set yet. current is the link that it replaces, or nil.
-func (r *linkRequest) setTimes(path core.Path, current *core.File, tx *fsm.Transaction) {
-	file, now := &r.File, tx.Time()
-	switch {
-	case file.Modified == 0 || file.Modified > now:
-		setModified(file, tx)
-	case file.IsFromTrash && !path.IsHidden(): // A client may have cached a later version.
-		file.RankTime = file.Modified
-		setModified(file, tx)
-	case r.RecordsTimes:
-		file.Restored = now
-	default:
-		file.LastRead = now
-	}
-	if file.RankTime >= file.Modified {
-		file.RankTime = 0
-	}
-	if r.RecordsTimes && current != nil && !current.Path.IsHidden() {
-		file.Created = min(file.GetFirstWrite(), current.GetFirstWrite())
-	}
-	if file.Created >= file.Modified {
-		file.Created = 0
-	}
-}
-
-// setModified ranks file by the ordering time, but starts its age no earlier than the leader's clock says.
-func setModified(file *core.File, tx *fsm.Transaction) {
-	if file.Modified = tx.Time(); file.Attributes.Expires == 0 && tx.OrderingTime() < tx.Time() {
-		file.Modified, file.Restored = tx.OrderingTime(), tx.Time()
-	}
 }
 
 func newLinkResult(file *core.File, isOverwrite bool) linkResult {

@@ -66,8 +66,10 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	totalQuery.Handle(machine, usage.serveTotal)
 	staleTotalQuery.Handle(machine, usage.serveTotal)
 	childrenQuery.Handle(machine, usage.serveChildren)
-	newestQuery.Handle(machine, usage.serveNewest)
-	oldestQuery.Handle(machine, usage.serveOldest)
+	newestQuery.Handle(machine, refuseRankQuery)
+	oldestQuery.Handle(machine, refuseRankQuery)
+	creationQuery.Handle(machine, usage.serveCreations)
+	timesQuery.Handle(machine, usage.serveTimes)
 	agedQuery.Handle(machine, usage.serveAged)
 	return multiraft.HostedMachine{Machine: machine, Tasks: tasks}
 }

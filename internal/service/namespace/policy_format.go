@@ -36,8 +36,9 @@ var (
 	totalQuery      = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 46)
 	staleTotalQuery = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 47).AllowStale()
 	childrenQuery   = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 48)
-	newestQuery     = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 49)
-	oldestQuery     = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 55)
+	// Only the nodes of core.Version4 send newestQuery and oldestQuery.
+	newestQuery = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 49)
+	oldestQuery = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 55)
 )
 
 // shardSetting is the setting of a shard. It begins with the fields of protectionSet.
@@ -96,11 +97,11 @@ type Usage struct {
 	UploadBytes int64
 }
 
-// Child is a directory or a file directly under a prefix. A query sets either Usage or Modified.
+// Child is a directory directly under a prefix.
 type Child struct {
 	Path  core.Path
 	Usage Usage
-	// Modified is that of the newest file, or of the oldest if the query asks for it.
+	// Modified belongs to newestQuery and oldestQuery.
 	Modified core.Timestamp
 }
 
@@ -110,7 +111,7 @@ type usageRequest struct {
 	Prefix core.Path
 	// Limit bounds the children.
 	Limit int
-	// MaxModified, if nonzero, omits the later files directly under Prefix from the newest children.
+	// MaxModified belongs to newestQuery.
 	MaxModified core.Timestamp
 }
 

@@ -29,17 +29,18 @@ type summary struct {
 	Usage
 	rowCount int
 	// The remaining fields are bounds, which a removal does not tighten. A path's depth is its number of slashes.
-	minDepth, maxDepth                       int
-	minFirstWrite, minLastWrite, maxModified core.Timestamp
+	minDepth, maxDepth         int
+	minCreated, maxCreated     core.Timestamp
+	minLastWrite, maxLastWrite core.Timestamp
 }
 
 func countDepth(path core.Path) int { return strings.Count(string(path), "/") }
 
 func summarizeLink(file *core.File) summary {
-	depth := countDepth(file.Path)
+	depth, times := countDepth(file.Path), file.GetRetentionItem()
 	link := summary{
 		rowCount: 1, minDepth: depth, maxDepth: depth,
-		minFirstWrite: file.GetFirstWrite(), minLastWrite: file.GetLastWrite(), maxModified: file.GetRankTime(),
+		minCreated: times.Created, maxCreated: times.Created, minLastWrite: times.LastWrite, maxLastWrite: times.LastWrite,
 	}
 	switch _, _, isInRepository := file.Path.SplitRepository(); {
 	case core.IsDirectoryMarker(file.Path, file.Size):
@@ -56,7 +57,7 @@ func summarizeLink(file *core.File) summary {
 func summarizeTrashed(file *core.File) summary {
 	link := summarizeLink(file)
 	link.Usage = Usage{TrashBytes: link.LogicalBytes}
-	link.minFirstWrite, link.minLastWrite, link.maxModified = math.MaxInt64, math.MaxInt64, 0
+	link.minCreated, link.maxCreated, link.minLastWrite, link.maxLastWrite = math.MaxInt64, 0, math.MaxInt64, 0
 	return link
 }
 
@@ -78,8 +79,8 @@ func (s *summary) addSummary(other summary) {
 	s.rowCount += other.rowCount
 	if other.rowCount > 0 {
 		s.minDepth, s.maxDepth = min(s.minDepth, other.minDepth), max(s.maxDepth, other.maxDepth)
-		s.minFirstWrite = min(s.minFirstWrite, other.minFirstWrite)
-		s.minLastWrite, s.maxModified = min(s.minLastWrite, other.minLastWrite), max(s.maxModified, other.maxModified)
+		s.minCreated, s.maxCreated = min(s.minCreated, other.minCreated), max(s.maxCreated, other.maxCreated)
+		s.minLastWrite, s.maxLastWrite = min(s.minLastWrite, other.minLastWrite), max(s.maxLastWrite, other.maxLastWrite)
 	}
 }
 

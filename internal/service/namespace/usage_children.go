@@ -17,16 +17,14 @@ type childSet map[core.Path]Child
 
 func (s childSet) addParts(parts ...Child) {
 	for _, part := range parts {
-		known := s[part.Path]
-		part.Usage.Add(known.Usage)
-		part.Modified = max(part.Modified, known.Modified)
+		part.Usage.Add(s[part.Path].Usage)
 		s[part.Path] = part
 	}
 }
 
-// listFirst returns the first limit children in the order of compare.
-func (s childSet) listFirst(limit int, compare func(a, b Child) int) []Child {
-	return slices.SortedFunc(maps.Values(s), compare)[:min(limit, len(s))]
+// listFirst returns the first limit children in the order of their paths.
+func (s childSet) listFirst(limit int) []Child {
+	return slices.SortedFunc(maps.Values(s), comparePaths)[:min(limit, len(s))]
 }
 
 func comparePaths(a, b Child) int { return cmp.Compare(a.Path, b.Path) }
@@ -47,7 +45,7 @@ func (c Client) MeasureDirectories(
 	}
 	directories.addParts(page...)
 	maps.DeleteFunc(directories, func(path core.Path, _ Child) bool { return path <= after })
-	if page = directories.listFirst(limit, comparePaths); len(page) < limit {
+	if page = directories.listFirst(limit); len(page) < limit {
 		return page, "", nil
 	}
 	return page[:limit-1], page[limit-2].Path, nil
@@ -95,7 +93,7 @@ func (c Client) queryDirectories(ctx context.Context, prefix, after core.Path, l
 			directories.addParts(response.Children...)
 		}
 	}
-	return directories.listFirst(limit, comparePaths), nil
+	return directories.listFirst(limit), nil
 }
 
 // serveChildren scans only the blocks in which a directory begins or ends.
@@ -121,7 +119,7 @@ func (u *usageIndexes) serveChildren(
 		}
 	}
 	return usageResponse{
-		Children: directories.listFirst(request.Limit, comparePaths), ShardEnd: getShardEnd(reader),
+		Children: directories.listFirst(request.Limit), ShardEnd: getShardEnd(reader),
 	}, nil
 }
 

@@ -1,7 +1,6 @@
 package namespace_test
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -24,8 +23,8 @@ import (
 // usageModel holds the links of the namespace.
 type usageModel map[core.Path]core.File
 
-// measurePrefix returns the total, and the directories and the files directly under prefix, in order.
-func (m usageModel) measurePrefix(prefix core.Path) (total namespace.Usage, directories, files []namespace.Child) {
+// measurePrefix returns the total, and the directories directly under prefix, in order.
+func (m usageModel) measurePrefix(prefix core.Path) (total namespace.Usage, directories []namespace.Child) {
 	byPath := map[core.Path]namespace.Child{}
 	for _, file := range m {
 		path, _ := file.Path.GetPolicyPath()
@@ -35,7 +34,7 @@ func (m usageModel) measurePrefix(prefix core.Path) (total namespace.Usage, dire
 		childPath := prefix + core.Path(strings.SplitAfterN(string(path[len(prefix):]), "/", 2)[0])
 		child, usage := byPath[childPath], namespace.Usage{LogicalBytes: file.Size}
 		if !file.Path.IsHidden() {
-			usage.FileCount, child.Modified = 1, max(child.Modified, file.Modified)
+			usage.FileCount = 1
 		}
 		total.Add(usage)
 		child.Usage.Add(usage)
@@ -46,18 +45,13 @@ func (m usageModel) measurePrefix(prefix core.Path) (total namespace.Usage, dire
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		if strings.HasSuffix(string(path), "/") {
 			directories = append(directories, byPath[path])
-		} else {
-			files = append(files, byPath[path])
 		}
 	}
-	return total, directories, files
+	return total, directories
 }
 
 func (m usageModel) requireUsage(t *testing.T, client namespace.Client, prefix core.Path) {
-	expectedTotal, expected, _ := m.measurePrefix(prefix)
-	for index := range expected {
-		expected[index].Modified = 0
-	}
+	expectedTotal, expected := m.measurePrefix(prefix)
 	total, err := client.MeasureUsage(t.Context(), prefix)
 	require.NoError(t, err)
 	require.Equal(t, expectedTotal, total, "prefix %q", prefix)
@@ -70,47 +64,53 @@ func (m usageModel) requireUsage(t *testing.T, client namespace.Client, prefix c
 	require.Equal(t, expected, directories, "prefix %q", prefix)
 }
 
-func (m usageModel) requireNewest(t *testing.T, client namespace.Client, prefix core.Path, count int) {
-	newest, err := client.FindNewest(t.Context(), prefix, count, nil, core.NewTimestamp(time.Now()))
+// readTimes replaces the visible links with the stored ones, whose times the shards have chosen.
+func (m usageModel) readTimes(t *testing.T, client namespace.Client) {
+	for request, hasNext := (core.ListRequest{}), true; hasNext; hasNext = request.After != "" {
+		page, err := client.List(t.Context(), request)
+		require.NoError(t, err)
+		for _, file := range page.Files {
+			require.Equal(t, m[file.Path].Size, file.Size, file.Path)
+			m[file.Path] = file
+		}
+		request.After = page.Next
+	}
+}
+
+func (m usageModel) requireCutoffs(
+	t *testing.T, client namespace.Client, siblings namespace.Siblings, count int, now core.Timestamp,
+) {
+	prefix := siblings.Prefix
+	directories, files := map[core.Path]core.RetentionItem{}, map[core.Path]core.RetentionItem{}
+	for path, file := range m {
+		if path.IsHidden() || !path.HasPrefix(prefix) || slices.ContainsFunc(siblings.Excluded, path.HasPrefix) {
+			continue
+		}
+		name, _, isNested := strings.Cut(string(path[len(prefix):]), "/")
+		item, child := file.GetRetentionItem(), prefix+core.Path(name)+"/"
+		if known, isKnown := directories[child]; !isNested {
+			files[path] = item
+		} else if isKnown {
+			directories[child] = item.Merge(known)
+		} else {
+			directories[child] = item
+		}
+	}
+	rule := core.Policy{KeepLastCount: count}
+	computeCutoff := func(items map[core.Path]core.RetentionItem) core.Timestamp {
+		var creations []core.Timestamp
+		for _, item := range items {
+			creations = append(creations, item.Created)
+		}
+		return rule.ComputeCutoff(creations, now)
+	}
+	cutoffs, err := client.FindCutoffs(t.Context(), siblings, &rule, now)
 	require.NoError(t, err)
-	_, directories, files := m.measurePrefix(prefix)
-	getChildPath := func(path core.Path) core.Path {
-		return prefix + core.Path(strings.SplitAfterN(string(path[len(prefix):]), "/", 2)[0])
-	}
-	var covered []core.File
-	firstWrites := map[core.Path]core.Timestamp{}
-	for _, file := range m {
-		if !file.Path.IsHidden() && file.Path.HasPrefix(prefix) {
-			covered = append(covered, file)
-			child := getChildPath(file.Path)
-			firstWrites[child] = min(cmp.Or(firstWrites[child], file.Modified), file.Modified)
-		}
-	}
-	directories = slices.DeleteFunc(directories, func(child namespace.Child) bool { return child.Modified == 0 })
-	byFirstWrite := slices.Clone(directories)
-	for index := range byFirstWrite {
-		byFirstWrite[index].Modified = firstWrites[byFirstWrite[index].Path]
-	}
-	compareRanks := func(a, b namespace.Child) int {
-		return cmp.Or(cmp.Compare(b.Modified, a.Modified), cmp.Compare(b.Path, a.Path))
-	}
-	isKept, keepsFirstWrite := map[core.Path]bool{}, map[core.Path]bool{}
-	for _, children := range [][]namespace.Child{directories, files, byFirstWrite} {
-		slices.SortFunc(children, compareRanks)
-		for _, child := range children[:min(count, len(children))] {
-			isKept[child.Path] = true
-		}
-	}
-	for _, directory := range directories {
-		keepsFirstWrite[directory.Path] = compareRanks(directory, byFirstWrite[min(count, len(directories))-1]) < 0
-	}
-	for _, file := range covered {
-		child := getChildPath(file.Path)
-		expected := isKept[child] || keepsFirstWrite[child] && file.Modified == firstWrites[child]
-		if newest.Contains(&file) != expected {
-			t.Fatalf("the newest %d under %q: expected %t for %q", count, prefix, expected, file.Path)
-		}
-	}
+	expected := namespace.Cutoffs{Directories: computeCutoff(directories), Files: computeCutoff(files)}
+	require.Equal(t, expected, cutoffs, "%d of %+v", count, siblings)
+	measured, err := client.MeasureTimes(t.Context(), siblings, slices.Collect(maps.Keys(directories)))
+	require.NoError(t, err)
+	require.Equal(t, directories, measured, siblings)
 }
 
 func (m usageModel) requireAged(t *testing.T, client namespace.Client, prefix core.Path, now core.Timestamp) {
@@ -118,7 +118,7 @@ func (m usageModel) requireAged(t *testing.T, client namespace.Client, prefix co
 	var expected, actual []core.Path
 	expectedExpiry, nextExpiry := core.Timestamp(math.MaxInt64), core.Timestamp(math.MaxInt64)
 	for path, file := range m {
-		switch expiry := rule.ComputeExpiry(&file); {
+		switch expiry := rule.ComputeExpiry(file.GetRetentionItem()); {
 		case path.IsHidden() || !path.HasPrefix(prefix):
 		case expiry <= now:
 			expected = append(expected, path)
@@ -151,9 +151,11 @@ func generateLinks(random *rand.Rand, count int) (links []core.File) {
 			fmt.Sprintf("c/%d/%d", random.IntN(4000), random.IntN(2)),
 			fmt.Sprintf("%s%s:blobs/%d/pin", core.RegistryPrefix, repository, random.IntN(200)),
 		}[random.IntN(4)]
-		links = append(links, core.File{
-			Path: core.Path(path), Size: 1 + random.Int64N(1000), Modified: core.Timestamp(1 + random.IntN(5000)),
-		})
+		file := core.File{Path: core.Path(path), Size: 1 + random.Int64N(1000)}
+		if random.IntN(50) == 0 && path[0] != 'b' {
+			file.Modified, file.Created = core.Timestamp(1+random.IntN(5000)), core.NeverCreated
+		}
+		links = append(links, file)
 	}
 	return links
 }
@@ -163,9 +165,15 @@ func TestUsageMatchesModelThroughSplitsRestartsAndMerges(t *testing.T) {
 		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Balance.SplitRows = 2500 })
 		client, model, random := namespace.NewClient(cluster.Nodes[0].Router), usageModel{}, rand.New(rand.NewPCG(1, 0))
 		countShards := func() int { return len(cluster.Nodes[0].Router.Map().List(shard.Namespace)) }
+		var times []core.Timestamp
+		chooseTime := func() core.Timestamp { return times[random.IntN(len(times))] }
 		changeLinks := func(addedCount int, removedFraction float64) {
 			added := generateLinks(random, addedCount)
-			require.NoError(t, client.LinkFiles(t.Context(), added))
+			for batch := range slices.Chunk(added, 20) {
+				require.NoError(t, client.LinkFiles(t.Context(), batch))
+				times = append(times, core.NewTimestamp(time.Now()))
+				time.Sleep(time.Millisecond)
+			}
 			for _, file := range added {
 				model[file.Path] = file
 			}
@@ -177,17 +185,19 @@ func TestUsageMatchesModelThroughSplitsRestartsAndMerges(t *testing.T) {
 				}
 			}
 			require.NoError(t, client.UnlinkPaths(t.Context(), removed))
+			model.readTimes(t, client)
 			for _, prefix := range []core.Path{"", "a", "a/", "a/1", "b/", "b/1/", "c/", "c/7", "c/7/", "d"} {
 				model.requireUsage(t, client, prefix)
-				model.requireNewest(t, client, prefix, 1+random.IntN(4))
-				model.requireAged(t, client, prefix, []core.Timestamp{5, 30, 5000}[random.IntN(3)])
+				siblings := namespace.Siblings{Prefix: prefix, Excluded: []core.Path{prefix + "1", prefix + "2/x/5"}[:random.IntN(3)]}
+				model.requireCutoffs(t, client, siblings, 1+random.IntN(40), chooseTime().Add(-core.MaxCreationSkew))
+				model.requireAged(t, client, prefix, chooseTime())
 			}
 		}
 		for range 8 {
 			changeLinks(900, 0.05)
 			time.Sleep(time.Duration(random.IntN(6000)) * time.Millisecond)
 		}
-		_, directories, _ := model.measurePrefix("c/")
+		_, directories := model.measurePrefix("c/")
 		require.Greater(t, len(directories), core.MaxListLimit)
 		require.Greater(t, countShards(), 1)
 		for index := 1; index < 3; index++ {

@@ -38,7 +38,7 @@ func TestTrashBytesMatchModelAcrossBlocks(t *testing.T) {
 			time.Sleep(2 * time.Second) // rebuilds blocks that have both links and trashed links
 			require.NoError(t, client.UnlinkPaths(t.Context(), paths))
 			for prefix := range expected {
-				deleted, _, _ := links.measurePrefix(prefix)
+				deleted, _ := links.measurePrefix(prefix)
 				expected[prefix] += deleted.LogicalBytes
 				actual, err := client.MeasureUsage(t.Context(), prefix)
 				require.NoError(t, err)

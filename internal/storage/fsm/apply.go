@@ -32,6 +32,7 @@ func (t *Transaction) ApplyProposal(data []byte) []routing.Result {
 	var proposed Proposal
 	t.Decode(data, &proposed)
 	t.time, t.clockLead, t.isSummed = proposed.Time, proposed.ClockLead, proposed.IsSummed
+	t.earliestLag = proposed.EarliestLag
 	t.state.logEpoch(proposed.Epoch)
 	t.state.logVersion(proposed.Version)
 	if proposed.IsOrdered {

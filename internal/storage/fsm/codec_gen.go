@@ -138,8 +138,8 @@ func (z *NeighborRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Time.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Time")
@@ -168,6 +168,11 @@ func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.EarliestLag.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "EarliestLag")
 		return
 	}
 	return
@@ -251,6 +256,14 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.EarliestLag.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarliestLag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -269,7 +282,7 @@ func (z *Proposal) Msgsize() (s int) {
 	for za0001 := range z.Operations {
 		s += z.Operations[za0001].Msgsize()
 	}
-	s += z.Epoch.Msgsize() + msgp.BoolSize + z.ClockLead.Msgsize() + msgp.BoolSize + z.Version.Msgsize()
+	s += z.Epoch.Msgsize() + msgp.BoolSize + z.ClockLead.Msgsize() + msgp.BoolSize + z.Version.Msgsize() + z.EarliestLag.Msgsize()
 	return
 }
 

@@ -77,6 +77,8 @@ type Proposal struct {
 	IsOrdered bool
 	// Version is the leader's active version, or zero if an earlier release proposed the entry.
 	Version core.ClusterVersion
+	// EarliestLag is how far the earliest time is before the ordering time, if that exceeds the clocks' tolerance.
+	EarliestLag core.Timestamp
 }
 
 // RawRow is a Pebble key and its value.

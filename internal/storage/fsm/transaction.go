@@ -20,6 +20,7 @@ type Transaction struct {
 	applyRangeCommand func(*routing.Operation) ([]byte, error)
 	time              core.Timestamp
 	clockLead         core.Timestamp
+	earliestLag       core.Timestamp
 	epoch             core.Epoch
 	isSummed          bool
 	afterCommit       []func()
@@ -120,3 +121,6 @@ func (t *Transaction) publishChanges() {
 // OrderingTime is the likely time (clock.go) of the command. It follows the order of the log, unless most clocks were
 // set back. It can be too early, so no age may start at it.
 func (t *Transaction) OrderingTime() core.Timestamp { return t.time - t.clockLead }
+
+// EarliestTime has been reached by a majority of the voters' clocks. Before core.Version5 it is OrderingTime.
+func (t *Transaction) EarliestTime() core.Timestamp { return t.OrderingTime() - t.earliestLag }

@@ -35,6 +35,9 @@ func (r *replica) setProposalTime(proposed *fsm.Proposal) {
 	if estimate.latest > orderingTime.Add(clockTolerance) {
 		proposed.Time, proposed.ClockLead = estimate.latest, estimate.latest-orderingTime
 	}
+	if orderingTime > estimate.earliest.Add(clockTolerance) && r.store.endpoint.Versions().IsActive(core.Version5) {
+		proposed.EarliestLag = orderingTime - estimate.earliest
+	}
 }
 
 // ReadQuorumTime returns a time that the clocks of a majority of the voters have reached, so that a wrong minority

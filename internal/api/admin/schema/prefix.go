@@ -42,10 +42,23 @@ type QuotaList struct {
 	Quotas []Usage `json:"quotas"`
 }
 
-// RuleRemoval is the response to GET /v1/retention/removed.
-type RuleRemoval struct {
-	// Removed means that the prefix has no retention rule, and may have had one in this cluster.
-	Removed bool `json:"removed"`
+// FormatState returns whether r deletes, for a listing.
+func (r Rule) FormatState() string {
+	switch {
+	case r.Paused:
+		return "paused"
+	case r.AwaitsUpgrade:
+		return "awaits upgrade"
+	}
+	return "active"
+}
+
+// GetActivatingCommand returns the command after which r deletes, if it is not active.
+func (r Rule) GetActivatingCommand() string {
+	if r.Paused {
+		return "retention resume PREFIX"
+	}
+	return "upgrade finalize"
 }
 
 // ListOptions returns the flags of "retention set" that give r.

@@ -33,6 +33,8 @@ type Status struct {
 	Problems         []Problem `json:"problems"`
 	Nodes            []Node    `json:"nodes"`
 	Shards           []Shard   `json:"shards"`
+	// InactiveRules has the retention rules that are paused, or await the end of an upgrade. They are no Problem.
+	InactiveRules []Rule `json:"inactive_rules,omitempty"`
 	// Summary has the figures that `dedupvol status` and the status page display.
 	Summary []Figure `json:"summary"`
 }
@@ -156,6 +158,10 @@ type Rule struct {
 	KeepLast  int    `json:"keep_last,omitempty"`
 	Untagged  bool   `json:"untagged,omitempty"`
 	FilesOnly bool   `json:"files_only,omitempty"`
+	// Paused means that the rule deletes nothing until it is resumed.
+	Paused bool `json:"paused,omitempty"`
+	// AwaitsUpgrade means that upgraded nodes do not apply the rule until the upgrade is finalized.
+	AwaitsUpgrade bool `json:"awaits_upgrade,omitempty"`
 }
 
 // RuleList is the response to GET /v1/retention.

@@ -32,13 +32,6 @@ type Image struct {
 type Tag struct {
 	Name     string    `json:"name"`
 	Modified time.Time `json:"modified"`
-	// EstimateSource, if not empty, names a backup without times that has the tag. Without EstimatedTime, Modified is
-	// then only an upper bound.
-	EstimateSource string `json:"estimate_source,omitempty"`
-	// EstimatedTime, if nonzero, is the upper bound for a push after Modified that this backup may have.
-	EstimatedTime time.Time `json:"estimated_time,omitzero"`
-	// LaterPush, if nonzero, is the tag's time in a backup that was restored while the repository had the tag.
-	LaterPush time.Time `json:"later_push,omitzero"`
 }
 
 // ImageList is the response to GET /v1/images. Next is the parameter after of the next page, if there is one.

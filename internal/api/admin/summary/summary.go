@@ -17,7 +17,7 @@ import (
 
 // ListFigures returns the figures of status in display order. It ignores status.Summary.
 func ListFigures(status *schema.Status) []schema.Figure {
-	return append(listSpaceFigures(status),
+	return append(slices.Concat(listSpaceFigures(status), listRetentionFigures(status.InactiveRules)),
 		describeTolerance(&status.Redundancy), describeScheme(&status.Redundancy),
 		schema.Figure{
 			Name: "encoding", Label: "Encoding", Value: formatQueue(status.EncodingQueuedCount),

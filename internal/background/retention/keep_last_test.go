@@ -39,7 +39,7 @@ func previewRule(t *testing.T, through *node.Node, rule core.Policy, delay time.
 	now := core.NewTimestamp(time.Now())
 	scan := retention.Scan{
 		Namespace: namespace.NewClient(through.Router), Policies: through.Mirror.ListPolicies(),
-		Rule: through.Mirror.PreviewPolicy(control.RetentionPart, rule, now), Now: now.Add(delay), IsPreview: true,
+		Rule: through.Mirror.PreviewPolicy(control.RetentionPart, rule, now), Now: now.Add(delay),
 	}
 	for files, err := range scan.FindExpired(t.Context(), "", "") {
 		require.NoError(t, err)
@@ -79,17 +79,17 @@ func TestRemovalOfNestedRuleTreatsUnrecordedReadsAsRecent(t *testing.T) {
 	})
 }
 
-func TestKeepLastRanksOverwrittenPathsByTheirFirstWrites(t *testing.T) {
+func TestOverwriteKeepsAPathAndDisplacesNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		member := nodetest.Start(t, 3).Nodes[1]
 		saveInOrder(t, member, "1/app", "2/app", "3/app", "4/app", "2/app", "1/app", "1/app", "a", "ab", "b", "a")
 		setRule(t, member, core.Policy{MaxAge: time.Second, KeepLastCount: 1})
 		time.Sleep(20 * time.Second)
-		require.Equal(t, []core.Path{"1/app", "4/app", "a", "b"}, listPaths(t, member, ""))
+		require.Equal(t, []core.Path{"1/app", "2/app", "4/app", "a", "b"}, listPaths(t, member, ""))
 	})
 }
 
-func TestKeepLastDoesNotRankTheMarkerOfItsPrefix(t *testing.T) {
+func TestKeepLastDoesNotCountTheMarkerOfItsPrefix(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		member := nodetest.Start(t, 3).Nodes[1]
 		saveInOrder(t, member, "nightly/1", "nightly/2", "nightly/")
@@ -99,17 +99,73 @@ func TestKeepLastDoesNotRankTheMarkerOfItsPrefix(t *testing.T) {
 	})
 }
 
-func TestPreviewIncludesTheFirstWritesThatTheSecondScanDeletes(t *testing.T) {
+func TestDirectoryStaysOrGoesWhole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		member := nodetest.Start(t, 3).Nodes[1]
-		saveInOrder(t, member, "1/app", "2/app", "3/app", "1/report")
+		saveInOrder(t, member, "1/app", "2/app", "1/report", "3/app")
 		time.Sleep(time.Minute)
-		saveInOrder(t, member, "2/report", "3/report")
+		saveInOrder(t, member, "2/report", "4/app", "3/report")
 		rule := core.Policy{MaxAge: 50 * time.Second, KeepLastCount: 1}
 		require.Equal(t, []core.Path{"1/app", "1/report"}, previewRule(t, member, rule, 0))
 		setRule(t, member, rule)
-		time.Sleep(20 * time.Second)
-		require.Equal(t, []core.Path{"2/app", "2/report", "3/app", "3/report"}, listPaths(t, member, ""))
+		time.Sleep(45 * time.Second)
+		require.Equal(t, []core.Path{"2/app", "2/report", "3/app", "3/report", "4/app"}, listPaths(t, member, ""))
+		time.Sleep(15 * time.Second)
+		require.Equal(t, []core.Path{"3/app", "3/report", "4/app"}, listPaths(t, member, ""))
+	})
+}
+
+// The restores have the times that a node of core.Version4 sends.
+func TestRowsOfVersion4OnlyKeepMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3, nodetest.WithVersion(core.Version4))
+		member, start := cluster.Nodes[1], core.NewTimestamp(time.Now())
+		saveInOrder(t, member, "1/app", "2/app", "3/app", "2/app")
+		for _, restored := range []volume.Target{
+			{Path: "backup/app", Modified: core.NewTimestamp(time.Now()) - 1},
+			{Path: "old/app", Modified: start - 100, Created: start - 200},
+			{Path: "trash/app", Modified: core.NewTimestamp(time.Now()) - 1, FallbackTrashAge: time.Hour},
+		} {
+			require.NoError(t, savePath(t.Context(), member, restored))
+		}
+		saveInOrder(t, member, "aged", "backup/report")
+		setRule(t, member, core.Policy{MaxAge: time.Second, KeepLastCount: 1})
+		setRule(t, member, core.Policy{Prefix: "aged", MaxAge: time.Second})
+		time.Sleep(time.Minute)
+		kept := []core.Path{"2/app", "3/app", "backup/app", "backup/report", "old/app", "trash/app"}
+		require.Equal(t, append([]core.Path{"1/app"}, kept...), listPaths(t, member, ""), "only ages apply at version 4")
+
+		cluster.RaiseVersion()
+		saveInOrder(t, member, "backup/app")
+		time.Sleep(15 * time.Second)
+		require.Equal(t, kept, listPaths(t, member, ""))
+		saveInOrder(t, member, "4/app")
+		time.Sleep(15 * time.Second)
+		require.Equal(t, []core.Path{"4/app"}, listPaths(t, member, ""))
+	})
+}
+
+func TestPausedRuleDeletesNothingAndStillOverridesItsParent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := nodetest.Start(t, 3).Nodes[1]
+		for _, prefix := range []core.Path{"a/", "a/b/", "c/"} {
+			setRule(t, member, core.Policy{Prefix: prefix, MaxAge: 10 * time.Second})
+			saveInOrder(t, member, prefix+"file")
+		}
+		requirePaths := func(expected ...core.Path) {
+			time.Sleep(30 * time.Second)
+			require.Equal(t, expected, listPaths(t, member, ""))
+		}
+		require.NoError(t, member.Control.SetRulePause(t.Context(), "a/b/c", true))
+		setRule(t, member, core.Policy{Prefix: "a/b/", MaxAge: time.Second})
+		requirePaths("a/b/file", "a/file")
+		setRule(t, member, core.Policy{Prefix: "a/"})
+		setRule(t, member, core.Policy{Prefix: "a/", MaxAge: time.Second})
+		requirePaths("a/b/file")
+		require.NoError(t, member.Control.SetRulePause(t.Context(), "a/b/c", false))
+		requirePaths("a/b/file")
+		require.NoError(t, member.Control.SetRulePause(t.Context(), "a", false))
+		requirePaths()
 	})
 }
 
