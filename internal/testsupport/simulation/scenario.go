@@ -37,7 +37,8 @@ type scenario struct {
 	// batchRate is the fraction of the clients' requests that are batches.
 	batchRate float64
 	// trashAge is zero in the seeds without policies.
-	trashAge time.Duration
+	trashAge     time.Duration
+	hasRetention bool
 	// contents are those that the clients save. allContents also has those of stalled saves.
 	contents    [][]byte
 	allContents map[core.Fingerprint][]byte
@@ -62,6 +63,9 @@ func drawScenario() *scenario {
 	s.trashAge = choose(0, 0, 0, 3*time.Second, 24*time.Hour)
 	s.hasOperatorFaults, s.batchRate = drawBool(0.6), choose(0, 0.1, 0.4)
 	s.faults = drawFaults(s.hasOperatorFaults)
+	if s.hasRetention = drawBool(0.3); s.hasRetention && drawBool(0.5) {
+		s.faults = append(s.faults, fault{"clock jump under a retention rule", onVictim(shiftClock)})
+	}
 	if drawBool(0.15) { // A large cluster costs several times the CPU.
 		s.initialHostCount = choose(8, 8, 8, 9, 7+rand.IntN(8))
 		s.faults = append(s.faults, fault{"kill or power cut during an encoding", disturbEncoding})

@@ -146,6 +146,7 @@ func (s *simulation) runRound(disturb disturbance) {
 	hostCount, _ := countDomains(s.instances)
 	s.round = round{victim: choose(s.instances...), spareHostCount: hostCount - 3, lastLossAt: s.lastLossAt}
 	s.logger.Info("round starts", "victim", s.victim.name)
+	retained := s.startRetentionClient()
 	s.victim.disk.saveImage()
 	ctx, cancel := context.WithTimeout(context.Background(), s.roundDuration)
 	defer cancel()
@@ -154,6 +155,7 @@ func (s *simulation) runRound(disturb disturbance) {
 		activities.Go(func() { s.runClient(ctx) })
 	}
 	activities.Go(func() { s.runPolicyClient(ctx) })
+	activities.Go(func() { retained.runRequests(ctx) })
 	activities.Go(func() { s.monitorInvariants(ctx) })
 	activities.Go(func() { disturb(s, ctx) })
 	activities.Wait()
@@ -161,6 +163,8 @@ func (s *simulation) runRound(disturb disturbance) {
 	s.logger.Info("faults have ended")
 	s.waitForConvergence()
 	s.readAllPaths()
+	retained.checkDeletes()
+	retained.checkDeletes()
 	if s.mayHaveLostData {
 		s.replacePaths() // All promises hold again, but the histories of the old paths have gaps.
 	}

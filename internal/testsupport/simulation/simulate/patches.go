@@ -26,6 +26,8 @@ var (
 	runtimePatch string
 	//go:embed patches/stall.patch
 	stallPatch string
+	//go:embed patches/retention.patch
+	retentionPatch string
 	// Each section of these files breaks the product in one way, which some seed must catch.
 	// MUTATED is true only in the runs of that section.
 	//go:embed patches/mutations/*.patch
@@ -59,7 +61,7 @@ func listMutations() (parsed []mutation) {
 }
 
 func listHunks(withMutations bool) []overlay.Hunk {
-	hunks := overlay.ParsePatch(runtimePatch + stallPatch)
+	hunks := overlay.ParsePatch(runtimePatch + stallPatch + retentionPatch)
 	if withMutations {
 		for _, mutation := range listMutations() {
 			hunks = append(hunks, mutation.hunks...)
