@@ -292,7 +292,7 @@ func (m *restoreModel) requireAllExpiredAbsent() {
 	time.Sleep(m.rule.maxAge + 2*roundDuration)
 	m.compareItems(true)
 	for name, item := range m.items {
-		require.False(m.t, m.isExpired(name) && !(isManifestName(name) && m.isTagged(item)), "%s has expired", name)
+		require.False(m.t, m.isExpired(name) && (!isManifestName(name) || !m.isTagged(item)), "%s has expired", name)
 	}
 }
 
