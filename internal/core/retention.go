@@ -6,6 +6,8 @@ import (
 	"time"
 )
 
+//msgp:ignore RetentionItem
+
 const (
 	// MaxKeepLastCount limits Policy.KeepLastCount.
 	MaxKeepLastCount = 1000
