@@ -124,15 +124,15 @@ func TestNewContentGetsItsFinalScheme(t *testing.T) {
 		f.saveSamples()
 		time.Sleep(300 * time.Millisecond)
 		expected := schema.Redundancy{
-			EncodingQueuedCount: 3, Scheme: "rs(4,2)",
-			ToleratedHostFailures: 1, ConvergedToleratedHostFailures: 2, ExpectedToleratedHostFailures: 2,
+			EncodingQueuedCount: 2, Scheme: "rs(4,2)",
+			ToleratedHostFailures: 2, ConvergedToleratedHostFailures: 2, ExpectedToleratedHostFailures: 2,
 		}
 		require.Equal(t, expected, f.fetchRedundancy())
-		require.EqualValues(t, 3,
+		require.EqualValues(t, 2,
 			fetchJSON[fsck.Report](f, "GET /v1/fsck").Problems[string(fsck.AwaitingEncoding)].Count)
 
 		f.waitForConvergence()
-		expected.EncodingQueuedCount, expected.ToleratedHostFailures = 0, 2
+		expected.EncodingQueuedCount = 0
 		require.Equal(t, expected, f.fetchRedundancy())
 		require.Equal(t, "rs(4,2)", f.fetchStorage("large").Scheme)
 		require.Len(t, f.fetchStorage("large").Hosts, 6)

@@ -61,8 +61,12 @@ func TestStopCheckWaitsForTheFinalScheme(t *testing.T) {
 	runWithSamples(t, func(t *testing.T, f *fixture) {
 		f.WaitForBalancedLeaders()
 		f.saveFile("new", "new")
-		replicas := f.locateContent("new").Replicas
-		require.Len(t, replicas, 2)
+		time.Sleep(100 * time.Millisecond)
+		// This leaves the state of a save whose third host has failed.
+		change := index.Relisting{Expected: f.locateContent("new"), IsFinal: true, Epoch: f.Nodes[0].Endpoint.Epochs().Now()}
+		replicas := change.Expected.Replicas[:2]
+		change.Content.Replicas = replicas
+		require.NoError(t, index.NewClient(f.Nodes[0].Router).Relist(t.Context(), change))
 		require.True(t, f.checkStop(replicas[0].Node).IsOK)
 		refused := f.checkStop(replicas[0].Node, replicas[1].Node)
 		require.False(t, refused.IsOK)

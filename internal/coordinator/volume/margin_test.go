@@ -35,19 +35,22 @@ type redundantContent struct {
 	readCount *atomic.Int64
 }
 
+func countBlobReads(readCount *atomic.Int64) nodetest.Option {
+	return func(config *node.Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/blobs/") {
+				readCount.Add(1)
+			}
+			return nil
+		}))
+	}
+}
+
 // runWithMargin stores content of size bytes as three replicas on 4 hosts, or as rs(4,2) on 8.
 func runWithMargin(t *testing.T, hostCount, size int, test func(c redundantContent)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := redundantContent{data: generateData(size), readCount: new(atomic.Int64)}
-		countReads := errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/blobs/") {
-				c.readCount.Add(1)
-			}
-			return nil
-		})
-		c.testCluster = testCluster{t, nodetest.Start(t, hostCount, disableScrubber, func(config *node.Config) {
-			config.FS = errorfs.Wrap(config.FS, countReads)
-		})}
+		c.testCluster = testCluster{t, nodetest.Start(t, hostCount, disableScrubber, countBlobReads(c.readCount))}
 		c.putFile(0, "old", c.data)
 		links := make([]volume.LinkRequest, redundancy.SharedRefCount)
 		for position := range links {

@@ -11,6 +11,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/content"
+	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/service/quota"
@@ -39,7 +40,7 @@ const (
 	stepRenew               // get a current epoch to link with, by a log write
 	stepProbe               // have hosts confirm enough blobs to survive the loss of one
 	stepRecheck             // read the entry linearizably, since too few have
-	stepSeal                // make the upload durable on two hosts
+	stepSeal                // make the upload durable on two hosts, and start any third replica
 	stepLink                // write the link
 	stepCommit              // list the sealed blobs in the index, in parallel with stepLink
 
@@ -113,6 +114,9 @@ type save struct {
 	ownTurns    [turnKindCount]*turn
 	awaitedTurn *turn
 
+	// extra is that of the last seal, until the index has listed the other blobs.
+	extra *upload.ExtraReplica
+
 	// link and commit are the two calls that may run at once. The last of them to end continues the save.
 	link             namespace.LinkCall
 	commit           index.CommitResult
@@ -144,10 +148,17 @@ func (s *save) chooseFirstStep() step {
 	}
 	// A forced recovery may have lost the entry although its epoch is recent.
 	cached, _ := s.entries.Get(s.claim.Fingerprint)
-	if s.config.Watermark.IsRecent(cached.LinkEpoch) && !s.config.IsReclaimSuspended() {
+	if s.config.Watermark.IsRecent(cached.LinkEpoch) && !s.config.IsReclaimSuspended() && !s.mayHaveGainedMargin(cached) {
 		return s.acceptEntry(cached, nil)
 	}
 	return stepLookUp
+}
+
+// mayHaveGainedMargin reports whether cached may predate the listing of a third replica. A lookup then costs less than
+// the hashing that it can spare.
+func (s *save) mayHaveGainedMargin(cached index.Entry) bool {
+	return !isSmallSize(cached.Size) && s.source != bytesUnavailable &&
+		len(cached.ListLocations()) < s.config.Content.CountInitialReplicas(core.BlobSize{StoredBytes: cached.Size})
 }
 
 // enterStep sets s.next to next, or to the step that must precede it.

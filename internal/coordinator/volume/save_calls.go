@@ -47,6 +47,7 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 			saves[position].commit = result
 			saves[position].endTurns(result.Outcome == index.Listed, refuseUnknown(result.Err))
 		}
+		v.startExtraListings(saves)
 		v.joinCalls(ctx, performed.step, saves)
 	default:
 		batching.ProcessAll(saves, maxConcurrentWaits, func(s *save) {

@@ -32,7 +32,7 @@ func (s *save) acceptSeal(sealed content.Sealed) step {
 	indexShard, _ := s.config.Router.Map().Lookup(shard.Index, index.EncodeKey(s.claim.Fingerprint))
 	s.entry.Generation = max(indexShard.Generation, 1) // The commit reaches that shard or a later one.
 	s.prepareLink(namespace.Evidence{Blobs: sealed.Blobs, IsSealed: true})
-	s.result.Deduplicated = false
+	s.result.Deduplicated, s.extra = false, sealed.Extra
 	return stepCommit
 }
 

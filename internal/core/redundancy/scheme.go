@@ -79,6 +79,20 @@ func (t *Topology) ChooseScheme(class Class) core.Scheme {
 	return core.NewReplicaScheme(MinReplicaCount)
 }
 
+// CountInitialReplicas returns the number of replicas that a save writes. It is acknowledged after MinReplicaCount.
+func (t *Topology) CountInitialReplicas(size core.BlobSize) int {
+	spaces := t.largeSpaces
+	if size.IsSmall {
+		spaces = t.smallSpaces
+	}
+	// A third replica must leave space for the fragments that replace it.
+	fullCount, _ := slices.BinarySearch(spaces, max(2*size.StoredBytes, 1))
+	if t.isLarge() && len(spaces)-fullCount > MinReplicaCount {
+		return MinReplicaCount + 1
+	}
+	return MinReplicaCount
+}
+
 // CanPlace reports whether there is a usable host for each fragment of code, within the limits of the zones.
 func (t *Topology) CanPlace(code core.Scheme) bool {
 	return code.CountBlobs() <= t.usableHostCount && t.fitsZones(code)

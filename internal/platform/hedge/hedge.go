@@ -20,6 +20,11 @@ const maxSurplusAttempts = 2
 // starts a further attempt when one fails, and after each delay.
 type Operation[Result any] struct {
 	RequiredCount int
+	// DesiredCount, if higher, is the number of attempts that start at once. The operation then continues until that
+	// many have succeeded, or no node is left.
+	DesiredCount int
+	// HedgesExtra lets a delay start further attempts also after RequiredCount have succeeded.
+	HedgesExtra bool
 	// SpareCount, if higher, replaces maxSurplusAttempts.
 	SpareCount int
 	Delay      time.Duration
@@ -30,6 +35,8 @@ type Operation[Result any] struct {
 	Attempt func(ctx context.Context, node core.NodeID) (Result, error)
 	// Discard, if set, releases a result that arrives too late.
 	Discard func(Result)
+	// OnResult, if set, gets each result that RunAttempts will return, as soon as it arrives.
+	OnResult func(Result)
 }
 
 // Selector is the type of Operation.SelectNode. It returns false if no node is left.
@@ -64,8 +71,14 @@ func (h Operation[Result]) RunAttempts(ctx context.Context, peers *peerhealth.Tr
 	var results []Result
 	var succeeded, running, overtaken []core.NodeID
 	var failures []error
-	for surplusCount := 0; len(results) < h.RequiredCount; {
-		for len(results)+len(running) < h.RequiredCount+surplusCount && ctx.Err() == nil {
+	desiredCount := max(h.DesiredCount, h.RequiredCount)
+	for baseCount, surplusCount := h.RequiredCount, 0; len(results) < desiredCount; {
+		if len(results) >= h.RequiredCount && baseCount < desiredCount {
+			if baseCount, surplusCount = desiredCount, 0; !h.HedgesExtra {
+				ticker.Stop()
+			}
+		}
+		for len(results)+len(running) < max(desiredCount, baseCount+surplusCount) && ctx.Err() == nil {
 			node, ok := h.SelectNode(slices.Concat(succeeded, running))
 			if !ok {
 				break
@@ -73,6 +86,9 @@ func (h Operation[Result]) RunAttempts(ctx context.Context, peers *peerhealth.Tr
 			running = append(running, node)
 			peers.AddLoad(node, 1)
 			go h.runAttempt(ctx, peers, node, outcomes)
+		}
+		if len(results) >= h.RequiredCount && (ctx.Err() != nil || len(running) == 0) {
+			break
 		}
 		if ctx.Err() != nil || len(results)+len(running) < h.RequiredCount {
 			return results, &hedgeError{requiredCount: h.RequiredCount, failures: failures, contextErr: ctx.Err()}
@@ -85,7 +101,12 @@ func (h Operation[Result]) RunAttempts(ctx context.Context, peers *peerhealth.Tr
 			index := slices.Index(running, finished.node)
 			if finished.Err == nil {
 				results, succeeded = append(results, finished.Result), append(succeeded, finished.node)
-				overtaken = slices.Clone(running[:index])
+				if len(results) == desiredCount {
+					overtaken = slices.Clone(running[:index])
+				}
+				if h.OnResult != nil {
+					h.OnResult(finished.Result)
+				}
 			} else if ctx.Err() == nil {
 				failures = append(failures, fmt.Errorf("node %s: %w", finished.node, finished.Err))
 				peers.RecordFailure(finished.node, finished.Err)

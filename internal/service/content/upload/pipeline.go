@@ -143,7 +143,7 @@ func (u *Upload) sendBlock(ctx context.Context, block *buffer.Buffer, end blob.C
 			if u.sessions = slices.Delete(u.sessions, index, index+1); len(u.sessions) == 0 {
 				return err
 			}
-			u.uploader.Logger.Warn("upload continues on one host", "error", err)
+			u.uploader.Logger.Warn("upload continues without a host", "error", err)
 		}
 	}
 	return nil

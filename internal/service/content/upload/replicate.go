@@ -84,7 +84,7 @@ func (u *Uploader) copySmallBlob(
 func (u *Uploader) copyLargeBlob(
 	ctx context.Context, source pullSource, storedSize int64, selectNode hedge.Selector,
 ) (sealedBlob, error) {
-	sessions, err := u.openSessions(ctx, 1, storedSize, selectNode)
+	sessions, err := u.openSessions(ctx, 1, 1, storedSize, selectNode)
 	if err != nil {
 		return sealedBlob{}, err
 	}

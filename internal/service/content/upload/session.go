@@ -48,14 +48,16 @@ type operation struct {
 // executor runs an operation on a local or remote blob.Writer.
 type executor func(op *operation, reportProgress func() error) (core.Epoch, error)
 
-// openSessions returns sessions on count nodes.
+// openSessions returns sessions on at least requiredCount nodes, and if possible on desiredCount.
 func (u *Uploader) openSessions(
-	ctx context.Context, count int, expectedSize int64, selectNode hedge.Selector,
+	ctx context.Context, requiredCount, desiredCount int, expectedSize int64, selectNode hedge.Selector,
 ) ([]*session, error) {
 	ctx, cancel := context.WithTimeout(ctx, blobrpc.ProgressTimeout)
 	defer cancel()
 	sessions, err := hedge.Operation[*session]{
-		RequiredCount: count,
+		RequiredCount: requiredCount,
+		DesiredCount:  desiredCount,
+		HedgesExtra:   true,
 		Delay:         hedge.MaxDelay,
 		SelectNode:    selectNode,
 		Attempt: func(ctx context.Context, node core.NodeID) (*session, error) {

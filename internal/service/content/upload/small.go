@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/hedge"
@@ -22,13 +21,6 @@ const maxConcurrentSeals = 4
 
 var putMethod = rpc.NewMethod[putRequest, putResponse]("content.Put")
 
-// Sealed is the result of Upload.Seal.
-type Sealed struct {
-	Blobs []core.Location
-	Epoch core.Epoch
-	Err   error
-}
-
 // StageBytes is Stage for a small body that stays in the caller's memory. The Upload needs no Close. It never
 // changes data, and reads it only during calls.
 func (u *Uploader) StageBytes(data []byte) *Upload {
@@ -38,7 +30,7 @@ func (u *Uploader) StageBytes(data []byte) *Upload {
 }
 
 // SealAll is Seal for each of uploads. It divides the small ones into packs of up to a block. The bodies of a pack
-// go to the same two hosts, with one call and one fsync on each.
+// go to the same hosts, with one call and one fsync on each.
 func (u *Uploader) SealAll(ctx context.Context, uploads []*Upload) []Sealed {
 	results := make([]Sealed, len(uploads))
 	var small []int
@@ -55,26 +47,23 @@ func (u *Uploader) SealAll(ctx context.Context, uploads []*Upload) []Sealed {
 	getSize := func(position int) int64 { return uploads[position].size }
 	packs := slices.Collect(batching.SplitBySize(small, int64(u.Store.BlockSize()), getSize))
 	batching.ProcessAll(packs, maxConcurrentSeals, func(positions []int) {
-		hosts, err := u.sealPack(ctx, batching.Map(positions, func(position int) *Upload { return uploads[position] }))
-		for rank, position := range positions {
-			sealed := batching.Map(hosts, func(blobs []sealedBlob) sealedBlob { return blobs[rank] })
-			results[position] = uploads[position].completeSeal(sealed, err)
+		run := u.sealPack(ctx, batching.Map(positions, func(position int) *Upload { return uploads[position] }))
+		for index, position := range positions {
+			results[position] = run.getResult(index, uploads[position].fingerprint)
 		}
 	})
 	return results
 }
 
-// sealPack returns the blobs of each host that has succeeded, in the order of uploads.
-func (u *Uploader) sealPack(ctx context.Context, uploads []*Upload) ([][]sealedBlob, error) {
+func (u *Uploader) sealPack(ctx context.Context, uploads []*Upload) *sealRun {
 	memory, blobs := compressPack(uploads)
-	defer memory.Release()
-	ctx, cancel := context.WithTimeout(ctx, blobrpc.ProgressTimeout)
-	defer cancel()
 	defer u.sealLatency.RecordSince(time.Now())
-	selectNode := u.Placer.NewUploadSelector(core.BlobSize{StoredBytes: int64(len(memory.Data)), IsSmall: true})
-	return hedge.Operation[[]sealedBlob]{
-		RequiredCount: redundancy.MinReplicaCount,
-		Delay:         u.sealLatency.GetDelay(),
+	size := core.BlobSize{StoredBytes: int64(len(memory.Data)), IsSmall: true}
+	selectNode := u.Placer.NewUploadSelector(size)
+	return u.runSeal(ctx, hedge.Operation[[]sealedBlob]{
+		DesiredCount: u.Placer.CountInitialReplicas(size),
+		HedgesExtra:  true,
+		Delay:        u.sealLatency.GetDelay(),
 		SelectNode: func(active []core.NodeID) (core.NodeID, bool) {
 			node, ok := selectNode(active)
 			if ok {
@@ -91,7 +80,7 @@ func (u *Uploader) sealPack(ctx context.Context, uploads []*Upload) ([][]sealedB
 			}
 			return u.listBlobs(response, node, request.ExpectedHost, len(blobs))
 		},
-	}.RunAttempts(ctx, u.Peers)
+	}, blobrpc.ProgressTimeout, func(*sealRun) { memory.Release() })
 }
 
 // compressPack returns the stored forms of uploads, and the buffer that holds them all.

@@ -51,7 +51,7 @@ type Upload struct {
 }
 
 // Stage reads body to io.EOF and hashes it. size is its length, or core.UnknownSize. A small body
-// stays in memory; a large one streams to two hosts, unsealed, or to a spool. The caller must close the Upload.
+// stays in memory; a large one streams to its hosts, unsealed, or to a spool. The caller must close the Upload.
 func (u *Uploader) Stage(ctx context.Context, body io.Reader, size int64) (*Upload, error) {
 	return u.stageBody(ctx, &Upload{uploader: u}, body, size)
 }
@@ -106,7 +106,11 @@ func (u *Upload) receiveBody(ctx context.Context, source *bodyReader) (err error
 		size = source.size
 		selectNode = u.uploader.Placer.NewStreamSelector(size)
 	}
-	u.sessions, err = u.uploader.openSessions(ctx, redundancy.MinReplicaCount, size, selectNode)
+	sessionCount := redundancy.MinReplicaCount // A probable duplicate gets its third replica only after its seal.
+	if u.isNew || u.isDirect {
+		sessionCount = u.uploader.Placer.CountInitialReplicas(core.BlobSize{StoredBytes: size})
+	}
+	u.sessions, err = u.uploader.openSessions(ctx, redundancy.MinReplicaCount, sessionCount, size, selectNode)
 	if err != nil {
 		return fmt.Errorf("start upload: %w", err)
 	}
