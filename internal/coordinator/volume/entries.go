@@ -20,19 +20,21 @@ func (v *Volume) findEntries(ctx context.Context, fingerprints []core.Fingerprin
 		}
 	}
 	claims := batching.Map(uncached, func(position int) index.Claim {
-		return index.Claim{Fingerprint: fingerprints[position]}
+		return index.Claim{Fingerprint: fingerprints[position], AcceptsFollower: true}
 	})
-	for rank, found := range v.index.RequestClaims(ctx, claims) {
-		switch position := uncached[rank]; {
-		case found.Err != nil:
-			answers[position].Err = found.Err
-		case found.Entry != nil:
-			answers[position].Entry = *found.Entry
-			v.entries.Add(fingerprints[position], *found.Entry)
-		default:
-			missed = append(missed, position)
+	v.index.RequestClaimsHedged(ctx, claims, func(claimIndexes []int, claimAnswers []index.ClaimAnswer) {
+		for answerIndex, found := range claimAnswers {
+			switch position := uncached[claimIndexes[answerIndex]]; {
+			case found.Err != nil:
+				answers[position].Err = found.Err
+			case found.Entry != nil:
+				answers[position].Entry = *found.Entry
+				v.entries.Add(fingerprints[position], *found.Entry)
+			default:
+				missed = append(missed, position)
+			}
 		}
-	}
+	})
 	missedFingerprints := batching.Map(missed, func(position int) core.Fingerprint { return fingerprints[position] })
 	for rank, current := range v.refreshEntries(ctx, missedFingerprints) {
 		answers[missed[rank]] = current

@@ -35,7 +35,7 @@ var (
 type step uint8
 
 const (
-	stepLookUp  step = iota // ask the index leader, and take the claim after a miss
+	stepLookUp  step = iota // ask the index, and take the claim at its leader after a miss
 	stepRefresh             // read the entry linearizably, to confirm a miss
 	stepRenew               // get a current epoch to link with, by a log write
 	stepProbe               // have hosts confirm enough blobs to survive the loss of one
@@ -182,6 +182,14 @@ func (s *save) enterStep(next step) {
 		}
 	}
 	s.next = next
+}
+
+// buildClaim returns the argument of stepLookUp. A later lookup follows the failure of an entry that a follower may
+// still have, and a forced recovery may have lost any entry.
+func (s *save) buildClaim() index.Claim {
+	claim := s.claim
+	claim.AcceptsFollower = s.runCounts[stepLookUp] == 1 && s.entry.Size == 0 && !s.config.IsReclaimSuspended()
+	return claim
 }
 
 func (s *save) acceptLookup(answer index.ClaimAnswer) step {

@@ -25,8 +25,10 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 	getFingerprint := func(s *save) core.Fingerprint { return s.claim.Fingerprint }
 	switch performed.step {
 	case stepLookUp:
-		claims := batching.Map(saves, func(s *save) index.Claim { return s.claim })
-		advanceSaves(ctx, v, saves, v.index.RequestClaims(ctx, claims), (*save).acceptLookup)
+		v.index.RequestClaimsHedged(ctx, batching.Map(saves, (*save).buildClaim), func(indexes []int, answers []index.ClaimAnswer) {
+			answered := batching.Map(indexes, func(index int) *save { return saves[index] })
+			advanceSaves(ctx, v, answered, answers, (*save).acceptLookup)
+		})
 	case stepRefresh:
 		advanceSaves(ctx, v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRefresh)
 	case stepRenew:

@@ -29,6 +29,8 @@ type Claim struct {
 	IsStaged bool
 	// OperationKey, if not empty, is shared by all attempts of one save.
 	OperationKey string
+	// AcceptsFollower lets RequestClaimsHedged answer with the hit of a follower.
+	AcceptsFollower bool
 }
 
 // ClaimAnswer has an Entry if the content is stored. That may be stale: only a link with its LinkEpoch proves it.

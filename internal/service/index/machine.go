@@ -66,6 +66,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	bucketsQuery.Handle(machine, serveBuckets)
 	floorQuery.Handle(machine, serveFloor)
 	lookupQuery.Handle(machine, serveLookup)
+	followerLookupQuery.Handle(machine, serveLookup)
 	refQuery.Handle(machine, serveRef)
 	rankingQuery.Handle(machine, serveRanking)
 	claimQuery.Handle(machine, claims.serveClaim)

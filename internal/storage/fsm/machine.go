@@ -36,6 +36,8 @@ type Handler struct {
 	Apply   func(tx *Transaction, key shard.Key, payload []byte) ([]byte, error)
 	Query   func(ctx context.Context, reader *Reader, key shard.Key, payload []byte) ([]byte, error)
 	IsStale bool
+	// RunsOnFollowers lets any replica answer the query.
+	RunsOnFollowers bool
 	// WaitsForOutbox delays the command while the outbox is full.
 	WaitsForOutbox bool
 	// AllowsSingleVoter exempts the command from replica.isReplicated.

@@ -57,11 +57,12 @@ func ListErrors[Request, Response any](calls []Call[Request, Response]) []error 
 
 // Caller is the client side of a Command or a Query.
 type caller[Request, Response any] struct {
-	kind       shard.Kind
-	code       uint8
-	isCommand  bool
-	isStale    bool
-	minVersion core.ClusterVersion
+	kind         shard.Kind
+	code         uint8
+	isCommand    bool
+	isStale      bool
+	asksFollower bool
+	minVersion   core.ClusterVersion
 }
 
 // Call runs the operation on the leader of the shard that covers header.Key, with retries. If no
@@ -193,12 +194,19 @@ func (q Query[Request, Response]) AllowStale() Query[Request, Response] {
 	return q
 }
 
+// AskFollower returns a query that goes to a follower, which answers from what it has applied, however old that is. A
+// call makes only one attempt.
+func (q Query[Request, Response]) AskFollower() Query[Request, Response] {
+	q.asksFollower = true
+	return q
+}
+
 // Handle registers query, which runs concurrently with commands and may block for up to 2 s.
 func (q Query[Request, Response]) Handle(
 	machine *Machine, query func(context.Context, *Reader, shard.Key, *Request) (Response, error),
 ) {
 	machine.registerHandler(q.kind, q.code, Handler{
-		IsStale: q.isStale,
+		IsStale: q.isStale, RunsOnFollowers: q.asksFollower,
 		Query: func(ctx context.Context, reader *Reader, key shard.Key, payload []byte) ([]byte, error) {
 			return RunHandler(payload, func(request *Request) (Response, error) {
 				return query(ctx, reader, key, request)

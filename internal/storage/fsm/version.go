@@ -35,7 +35,11 @@ func (q Query[Request, Response]) RequireVersion(version core.ClusterVersion) Qu
 func (c caller[Request, Response]) executeCalls(ctx context.Context, router *routing.Router, calls []*routing.Call) {
 	active := router.Endpoint().Versions().GetActive()
 	if active >= c.minVersion {
-		router.ExecuteCalls(ctx, c.kind, calls)
+		execute := router.ExecuteCalls
+		if c.asksFollower {
+			execute = router.ExecuteOnFollowers
+		}
+		execute(ctx, c.kind, calls)
 		return
 	}
 	failure := core.NewFailure(active.Require(c.minVersion, fmt.Sprintf("%s operation %d", c.kind, c.code)))

@@ -25,6 +25,10 @@ func (s *Store) serveRequest(ctx context.Context, received *routing.Request) (*r
 		switch current := r.view.Load(); {
 		case len(received.Operations) == 0 && received.WitnessGeneration != 0:
 			reply.Term = r.reportTerm(current, received.WitnessGeneration)
+		case len(received.Operations) > 0 && r.machine.Handlers[received.Operations[0].Code].RunsOnFollowers:
+			if !current.isRecovering {
+				reply.Results = r.runQueries(ctx, &r.machine.Handlers[received.Operations[0].Code], received.Operations)
+			}
 		case len(received.Operations) == 0, !current.isLeader:
 			r.enqueueWake()
 		case received.CallerTime != nil:

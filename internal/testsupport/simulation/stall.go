@@ -135,6 +135,10 @@ func reclaimDuringSaves(i *instance) {
 	path, content, released := choose(i.paths...), i.createContent(1+rand.IntN(blockSize)), make(chan struct{})
 	i.sendSave(context.Background(), i.beginSave(path, content))
 	var running sync.WaitGroup
+	if leader := i.findLeader(shard.Index, index.EncodeKey(sha256.Sum256(content))); leader != nil && drawBool(0.5) {
+		time.Sleep(i.tunables.EpochInterval / 2) // The followers apply the entry, and then answer for the leader.
+		running.Go(func() { leader.pauseProcess(80 * time.Millisecond) })
+	}
 	for range stalledSaveCount {
 		stalled := i.beginSave(path, content)
 		running.Go(func() { i.sendSave(stall.NewContext(context.Background(), released), stalled) })
@@ -177,6 +181,19 @@ func splitDuringSaves(i *instance) {
 		i.splitShard(shard.Index, index.EncodeKey(sha256.Sum256(choose(saves...).content)))
 		i.splitShard(shard.Namespace, shard.Key(choose(saves...).target.Path))
 	})
+}
+
+// findLeader returns an instance that leads the shard of key, or nil.
+func (s *simulation) findLeader(kind shard.Kind, key shard.Key) *instance {
+	for _, i := range s.instances {
+		if n := i.getNode(); n != nil {
+			descriptor, _ := n.Router.Map().Lookup(kind, key)
+			if leader := i.process.leaders[descriptor.ID]; leader != nil && leader.GetStatus().IsLeader {
+				return i
+			}
+		}
+	}
+	return nil
 }
 
 // splitShard tries once to make key the first of a shard, as the balancer may at any time.
