@@ -141,6 +141,14 @@ func (g *placementGroups) computeCopyset(anchor core.Member) (copyset []*core.Me
 func (p *Placer) ChooseNodes(
 	scheme core.Scheme, size core.BlobSize, keep, exclude []core.NodeID,
 ) ([]core.NodeID, error) {
+	return p.completeGroup(scheme, size, keep, exclude, false)
+}
+
+// completeGroup is ChooseNodes. With isSpread, the group has as many zones as possible, and only its first node in the zone
+// of that.
+func (p *Placer) completeGroup(
+	scheme core.Scheme, size core.BlobSize, keep, exclude []core.NodeID, isSpread bool,
+) ([]core.NodeID, error) {
 	var kept []*core.Member
 	for _, node := range keep {
 		member, isKnown := p.members.GetMember(node)
@@ -164,7 +172,17 @@ func (p *Placer) ChooseNodes(
 		return ring.Preferred
 	}
 	rings := groups.rings.SelectRings(groups.countRings(scheme))
-	group := rings.FillGroup(rings.FindStart(kept, constraints), kept, constraints)
+	if isSpread {
+		constraints.MaxPerZone = 1
+	}
+	start, getEligibility := rings.FindStart(kept, constraints), constraints.GetEligibility
+	constraints.GetEligibility = func(member *core.Member) ring.Eligibility {
+		if isSpread && member.Zone == kept[0].Zone {
+			return ring.Excluded
+		}
+		return getEligibility(member)
+	}
+	group := rings.FillGroup(start, kept, constraints)
 	if len(group) < constraints.Size {
 		return nil, fmt.Errorf("%w: %d hosts can hold a blob, expected %d", errorClass, len(group), constraints.Size)
 	}
@@ -177,13 +195,14 @@ func (p *Placer) ChooseNodes(
 
 // chooseFurtherReplica returns the next node of the group of two or more holders, if it is healthy.
 func (p *Placer) chooseFurtherReplica(
-	size core.BlobSize, holders []core.Member, tried []core.NodeID,
+	size core.BlobSize, holders []core.Member, isUpload bool, tried []core.NodeID,
 ) (core.NodeID, bool) {
 	var keep []core.NodeID
 	for _, holder := range holders {
 		keep = append(keep, holder.ID)
 	}
-	added, err := p.ChooseNodes(core.NewReplicaScheme(len(holders)+1), size, keep, tried)
+	isSpread := isUpload && p.getGroups().topology.HasSeveralZones()
+	added, err := p.completeGroup(core.NewReplicaScheme(len(holders)+1), size, keep, tried, isSpread)
 	if err != nil {
 		return 0, false
 	}

@@ -144,7 +144,7 @@ func (p *Placer) chooseNode(
 		return sharesZone(member) && p.getGroups().topology.HasSeveralZones()
 	}
 	if len(holders) > 1 {
-		if node, ok := p.chooseFurtherReplica(size, holders, tried); ok && !isCrowding(p.GetMember(node)) {
+		if node, ok := p.chooseFurtherReplica(size, holders, isUpload, tried); ok {
 			return node, true
 		}
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,5 +56,23 @@ func TestAnyTwoAttemptsOfAnUploadAreInDifferentZones(t *testing.T) {
 				active, zones = append(active, node), append(zones, p.GetMember(node).Zone)
 			}
 		}
+	}
+}
+
+// The three replicas of small content are final, and each further set of hosts is another way to lose some.
+func TestUploadsOfANodeUseFewSetsOfThreeHosts(t *testing.T) {
+	for _, zoneCount := range []int{1, 2, 3, 25} {
+		p, _ := newTestPlacement(200, func(index int, member *core.Member) { member.Zone = fmt.Sprint(index % zoneCount) })
+		isUsed := map[[3]core.NodeID]bool{}
+		for range 500 {
+			var nodes [3]core.NodeID
+			selectNode := p.NewUploadSelector(oneByte)
+			for index := range nodes {
+				nodes[index], _ = selectNode(nodes[:index])
+			}
+			slices.Sort(nodes[:])
+			isUsed[nodes] = true
+		}
+		require.LessOrEqual(t, len(isUsed), 2*replicaRingCount, "%d zones", zoneCount)
 	}
 }
