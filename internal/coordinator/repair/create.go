@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -44,7 +45,7 @@ func (r *Repairer) copyReplica(
 // createFragments returns an encoding that has the fragments of plan.Keep, and new ones beside them. It replaces a
 // target that fails, because the placement groups would select the same one for every later attempt.
 func (r *Repairer) createFragments(
-	ctx context.Context, stored core.Content, plan redundancy.Plan, sourceSeed uint64,
+	ctx context.Context, stored core.Content, plan redundancy.Plan, purpose goal,
 ) (core.Encoding, core.Epoch, error) {
 	var keptNodes []core.NodeID
 	for _, location := range plan.Keep {
@@ -57,7 +58,7 @@ func (r *Repairer) createFragments(
 		if err != nil {
 			return core.Encoding{}, 0, cmp.Or(firstErr, err)
 		}
-		encoding, epoch, err := r.writeFragments(ctx, stored, plan, targets, sourceSeed)
+		encoding, epoch, err := r.writeFragments(ctx, stored, plan, targets, purpose)
 		failure, isTargetFailure := errors.AsType[*blobrpc.TargetError](err)
 		if !isTargetFailure || ctx.Err() != nil {
 			return encoding, epoch, err
@@ -70,7 +71,7 @@ func (r *Repairer) createFragments(
 
 // writeFragments is one attempt of createFragments.
 func (r *Repairer) writeFragments(
-	ctx context.Context, stored core.Content, plan redundancy.Plan, targets []core.NodeID, sourceSeed uint64,
+	ctx context.Context, stored core.Content, plan redundancy.Plan, targets []core.NodeID, purpose goal,
 ) (core.Encoding, core.Epoch, error) {
 	if plan.Action == redundancy.Encode {
 		return r.config.Content.Encode(ctx, stored, plan.Scheme, targets)
@@ -81,13 +82,18 @@ func (r *Repairer) writeFragments(
 			targetsByIndex[fragmentIndex] = targets[len(targetsByIndex)]
 		}
 	}
-	return r.rebuildFragments(ctx, stored, targetsByIndex, sourceSeed)
+	return r.rebuildFragments(ctx, stored, targetsByIndex, purpose)
 }
 
 func (r *Repairer) rebuildFragments(
-	ctx context.Context, stored core.Content, targets map[int]core.NodeID, sourceSeed uint64,
-) (core.Encoding, core.Epoch, error) {
-	rebuilt, epoch, err := r.config.Content.Rebuild(ctx, stored, targets, sourceSeed)
+	ctx context.Context, stored core.Content, targets map[int]core.NodeID, purpose goal,
+) (_ core.Encoding, epoch core.Epoch, err error) {
+	var rebuilt map[int]core.Location
+	if purpose.isUrgent {
+		rebuilt, epoch, err = r.config.Content.RebuildUrgently(ctx, stored, targets)
+	} else {
+		rebuilt, epoch, err = r.config.Content.Rebuild(ctx, stored, targets, cmp.Or(purpose.sourceSeed, rand.Uint64()))
+	}
 	if err != nil {
 		return core.Encoding{}, 0, err
 	}

@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
@@ -103,6 +103,10 @@ func (s *step) runStep(ctx context.Context) (isDone bool, _ error) {
 	if s.isConcurrent && isDurable {
 		return false, errDeferred
 	}
+	if s.isUrgent {
+		isDone, err := s.restoreDurability(ctx, topology, probed)
+		return isDone, classifyFailure(probed, err)
+	}
 	if err := s.chooseTarget(ctx, topology, probed); err != nil {
 		return false, err
 	}
@@ -116,13 +120,48 @@ func (s *step) runStep(ctx context.Context) (isDone bool, _ error) {
 		}
 	}
 	if err != nil && plan.Scheme.IsCoded() && !isDurable && ctx.Err() == nil {
-		// Too few hosts may be alive for the code. Two suffice for replicas.
-		isDone, err = s.executePlan(ctx, topology.PlanSecondReplica(probed))
+		isDone, err = s.restoreDurability(ctx, topology, probed) // Too few hosts may be alive for the whole code.
 	}
+	return isDone, classifyFailure(probed, err)
+}
+
+func classifyFailure(probed redundancy.ProbeResult, err error) error {
 	if err != nil && probed.CombinePresence() == core.Missing && errors.Is(err, core.ErrUnavailable) {
-		err = fmt.Errorf("%w: too many of its blobs are lost", core.ErrContentMissing)
+		return fmt.Errorf("%w: too many of its blobs are lost", core.ErrContentMissing)
 	}
-	return isDone, err
+	return err
+}
+
+// restoreDurability adds one blob to content that depends on a single host: a fragment if it can, or else a replica.
+func (s *step) restoreDurability(
+	ctx context.Context, topology *redundancy.Topology, probed redundancy.ProbeResult,
+) (isDone bool, _ error) {
+	plan, isCoded := topology.PlanSpareFragment(probed)
+	if isCoded && s.config.Router.Endpoint().Versions().IsActive(core.Version5) {
+		err := s.addSpareFragment(ctx, plan)
+		if err == nil || errors.Is(err, core.ErrPrecondition) || ctx.Err() != nil {
+			return false, err
+		}
+	}
+	return s.executePlan(ctx, topology.PlanSecondReplica(probed))
+}
+
+// addSpareFragment probes only the new fragment, which is all that the exchange needs (safety rule 9).
+func (s *step) addSpareFragment(ctx context.Context, plan redundancy.Plan) error {
+	encoding, epoch, err := s.createFragments(ctx, s.stored, plan, s.goal)
+	if err != nil {
+		return err
+	}
+	added := core.SubtractLocations(encoding.Fragments, plan.Keep)
+	probed := probeHosts(ctx, s.config.Content, isolateBlob(s.stored, added[0]), 1)
+	if !s.GetTopology().CanReplaceFragments(plan, added, probed) {
+		return fmt.Errorf("%w: no distinct host confirmed the new fragment", core.ErrUnavailable)
+	}
+	coverage.Mark("repair added one spare fragment")
+	extended := s.stored
+	extended.Encoding = &encoding
+	_, err = s.relistContent(ctx, extended, plan, epoch)
+	return err
 }
 
 func (s *step) planStep(
@@ -131,10 +170,7 @@ func (s *step) planStep(
 	if probed.StoredSize = s.entry.StoredSize; s.evacuated != 0 {
 		probed.StoredSize = s.config.Content.EstimateReplicaSize(ctx, s.stored).StoredBytes
 	}
-	switch {
-	case s.isUrgent:
-		return topology.PlanSecondReplica(probed)
-	case s.isRebalancing:
+	if s.isRebalancing {
 		return topology.PlanRebalancing(probed, s.target, s.evacuated)
 	}
 	return topology.PlanStep(probed, s.target, s.evacuated)
@@ -195,7 +231,7 @@ func (s *step) addReplica(ctx context.Context, plan redundancy.Plan) (isDone boo
 }
 
 func (s *step) addFragments(ctx context.Context, source core.Content, plan redundancy.Plan) (isDone bool, _ error) {
-	encoding, epoch, err := s.createFragments(ctx, source, plan, cmp.Or(s.sourceSeed, rand.Uint64()))
+	encoding, epoch, err := s.createFragments(ctx, source, plan, s.goal)
 	if err != nil {
 		return false, err
 	}

@@ -99,6 +99,26 @@ func (t *Topology) PlanSecondReplica(probed ProbeResult) Plan {
 	return t.PlanStep(probed, core.NewReplicaScheme(MinReplicaCount), 0)
 }
 
+// PlanSpareFragment returns the Rebuild of one fragment, for coded content that is readable and not durable. Its Keep has
+// the other fragments, also the unconfirmed ones, which a later step replaces if their hosts do not return.
+func (t *Topology) PlanSpareFragment(probed ProbeResult) (Plan, bool) {
+	_, fragments := probed.splitEncoding()
+	unconfirmed := slices.Concat(fragments.SelectLocations(core.Missing), fragments.SelectLocations(core.Unknown))
+	if fragments.CombinePresence() != core.Present || len(unconfirmed) == 0 {
+		return Plan{}, false
+	}
+	present, silent := t.listHolders(fragments.SelectLocations(core.Present)), t.listHolders(fragments.SelectLocations(core.Unknown))
+	// The other hosts of a zone in which none has answered may still be recorded as alive.
+	isSuspect := func(member core.Member) bool {
+		return member.ID == unconfirmed[0].Node && silent.findHost(member.Host) >= 0 ||
+			silent.countInZone(member.Zone) > 1 && present.countInZone(member.Zone) == 0
+	}
+	return Plan{
+		Action: Rebuild, Scheme: probed.Encoding.Scheme, Excluded: t.ListNodes(isSuspect),
+		Keep: core.SubtractLocations(probed.Encoding.Fragments, unconfirmed[:1]),
+	}, true
+}
+
 // planBlobs completes plan from blobs, which are all replicas or all fragments.
 func (t *Topology) planBlobs(blobs ProbeResult, plan Plan, evacuated evacuation) Plan {
 	present, requiredCount := blobs.SelectLocations(core.Present), plan.Scheme.CountBlobs()

@@ -24,6 +24,8 @@ import (
 const (
 	// maxJobMemoryBytes bounds the memory of a node's encodings, and separately that of its rebuilds.
 	maxJobMemoryBytes = 160 << 20
+	// maxUrgentMemoryBytes is a further bound for the jobs that saves wait for.
+	maxUrgentMemoryBytes = 64 << 20
 	// Jobs for more than longJobBlockCount blocks run one at a time, so that they leave memory to the others.
 	longJobBlockCount = 1024
 )
@@ -79,12 +81,12 @@ type jobFunc func(context.Context, *Job) (*jobResult, error)
 // jobRunner runs the jobs of one kind.
 type jobRunner struct {
 	*blobrpc.Host
-	method           rpc.StreamMethod[Job]
-	pacer            *pacing.Pacer
-	estimateMemory   func(*Job) int64
-	execute          jobFunc
-	memory, longJobs *semaphore.Weighted
-	jobs             *jobTable
+	method                         rpc.StreamMethod[Job]
+	pacer                          *pacing.Pacer
+	estimateMemory                 func(*Job) int64
+	execute                        jobFunc
+	memory, urgentMemory, longJobs *semaphore.Weighted
+	jobs                           *jobTable
 }
 
 func newJobRunner(
@@ -98,6 +100,7 @@ func newJobRunner(
 		estimateMemory: estimateMemory,
 		execute:        execute,
 		memory:         semaphore.NewWeighted(maxJobMemoryBytes),
+		urgentMemory:   semaphore.NewWeighted(maxUrgentMemoryBytes),
 		longJobs:       semaphore.NewWeighted(1),
 	}
 	r.jobs = &jobTable{ctx: local.Group.Context(), execute: r.executeJob, jobs: map[jobKey]*runningJob{}}
@@ -146,6 +149,9 @@ func (r *jobRunner) runLocalJob(ctx context.Context, job *Job) (*jobResult, erro
 
 // executeJob waits for the memory of job, and runs it.
 func (r *jobRunner) executeJob(ctx context.Context, job *Job) (*jobResult, error) {
+	if job.IsUrgent {
+		return r.executeWithin(ctx, job, r.urgentMemory, min(r.estimateMemory(job), maxUrgentMemoryBytes))
+	}
 	if job.isLong(r.Store.BlockSize()) {
 		if err := r.longJobs.Acquire(ctx, 1); err != nil {
 			return nil, err
@@ -157,10 +163,16 @@ func (r *jobRunner) executeJob(ctx context.Context, job *Job) (*jobResult, error
 		// Two jobs sustain the lowest rate. More would share it, and then all seal their fragments at once.
 		cost = max(cost, int64((1-r.pacer.GetLevel())*maxJobMemoryBytes/2))
 	}
-	if err := r.memory.Acquire(ctx, cost); err != nil {
+	return r.executeWithin(ctx, job, r.memory, cost)
+}
+
+func (r *jobRunner) executeWithin(
+	ctx context.Context, job *Job, memory *semaphore.Weighted, cost int64,
+) (*jobResult, error) {
+	if err := memory.Acquire(ctx, cost); err != nil {
 		return nil, err
 	}
-	defer r.memory.Release(cost)
+	defer memory.Release(cost)
 	return r.execute(ctx, job)
 }
 

@@ -32,6 +32,7 @@ type jobKey struct {
 	source      core.EncodingID
 	// fragmentMask has a bit for each fragment index that the job writes.
 	fragmentMask uint64
+	isUrgent     bool
 }
 
 // jobCaller receives one outcome, and has the capacity for it.
@@ -45,7 +46,7 @@ type runningJob struct {
 }
 
 func (j *Job) getKey() jobKey {
-	key := jobKey{fingerprint: j.Content.Fingerprint, scheme: j.Scheme}
+	key := jobKey{fingerprint: j.Content.Fingerprint, scheme: j.Scheme, isUrgent: j.IsUrgent}
 	if j.Content.Encoding != nil {
 		key.source = j.Content.Encoding.ID
 	}

@@ -13,6 +13,8 @@ type Job struct {
 	Targets []core.NodeID
 	// SourceSeed is that of Coder.Rebuild.
 	SourceSeed uint64
+	// IsUrgent means that a save waits, so the job is not paced and waits for no paced one. It needs core.Version5.
+	IsUrgent bool
 }
 
 type jobResult struct {

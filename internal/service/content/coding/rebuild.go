@@ -27,10 +27,24 @@ var rebuildMethod = rpc.NewStreamMethod[Job]("content.Rebuild")
 func (c *Coder) Rebuild(
 	ctx context.Context, content core.Content, targets map[int]core.NodeID, sourceSeed uint64,
 ) (map[int]core.Location, core.Epoch, error) {
+	return c.runRebuild(ctx, &Job{Content: content, SourceSeed: sourceSeed}, targets)
+}
+
+// RebuildUrgently is Rebuild at full speed, for fragments whose hosts have not confirmed them. It needs core.Version5.
+func (c *Coder) RebuildUrgently(
+	ctx context.Context, content core.Content, targets map[int]core.NodeID,
+) (map[int]core.Location, core.Epoch, error) {
+	return c.runRebuild(ctx, &Job{Content: content, IsUrgent: true}, targets)
+}
+
+func (c *Coder) runRebuild(
+	ctx context.Context, job *Job, targets map[int]core.NodeID,
+) (map[int]core.Location, core.Epoch, error) {
+	content := job.Content
 	if content.Encoding == nil || len(targets) == 0 {
 		return nil, 0, fmt.Errorf("%w: content %s has no fragment to rebuild", core.ErrInvalid, content.Fingerprint)
 	}
-	job := &Job{Content: content, Scheme: content.Encoding.Scheme, SourceSeed: sourceSeed}
+	job.Scheme = content.Encoding.Scheme
 	for fragment := range content.Encoding.Fragments {
 		job.Targets = append(job.Targets, targets[fragment])
 	}
@@ -97,7 +111,7 @@ func (c *Coder) estimateRebuildMemory(job *Job) int64 {
 func (c *Coder) rebuildFragments(ctx context.Context, job *Job) (*jobResult, error) {
 	r := &rebuild{}
 	r.fragments, r.pacer = c.fragments.NewSet(job.Content, job.Content.Encoding), c.Pacers.Repairs
-	r.fragments.IsBackground, r.fragments.IsSequential = true, true
+	r.fragments.IsBackground, r.fragments.IsSequential = !job.IsUrgent, true
 	layout := r.fragments.Layout
 	writer, err := c.uploader.OpenFragmentWriter(ctx, job.Targets, job.Content.Size, layout.GetFragmentSize())
 	if err != nil {
@@ -110,7 +124,7 @@ func (c *Coder) rebuildFragments(ctx context.Context, job *Job) (*jobResult, err
 		}
 	}
 	r.sources = rankSources(r.fragments, job.SourceSeed)
-	r.isCopying = canCopy(r.fragments, r.required)
+	r.isCopying = !job.IsUrgent && canCopy(r.fragments, r.required)
 	r.isCritical = !r.isCopying && len(r.required) > 1
 	for stripe := range layout.CountStripes() {
 		if err := r.writeStripe(ctx, stripe, writer); err != nil {
@@ -176,10 +190,7 @@ func (r *rebuild) readCells(
 	ctx context.Context, stripe int64, candidates []int, count int,
 ) ([]*buffer.Buffer, error) {
 	fragments := r.fragments
-	schedule, err := r.pacer.ScheduleBatch(ctx, pacing.Batch{
-		Count: count, Size: fragments.Layout.GetCellSize(stripe),
-		Nodes: core.ListNodes(fragments.Locations), IsCritical: r.isCritical,
-	})
+	schedule, err := r.scheduleReads(ctx, stripe, count)
 	if err != nil {
 		return nil, err
 	}
@@ -195,6 +206,16 @@ func (r *rebuild) readCells(
 		},
 		Discard: (*buffer.Buffer).Release,
 	}.RunOnFragments(ctx, fragments)
+}
+
+func (r *rebuild) scheduleReads(ctx context.Context, stripe int64, count int) (*pacing.Schedule, error) {
+	if !r.fragments.IsBackground {
+		return &pacing.Schedule{}, nil
+	}
+	return r.pacer.ScheduleBatch(ctx, pacing.Batch{
+		Count: count, Size: r.fragments.Layout.GetCellSize(stripe),
+		Nodes: core.ListNodes(r.fragments.Locations), IsCritical: r.isCritical,
+	})
 }
 
 func (r *rebuild) getHedgeDelay() time.Duration {
