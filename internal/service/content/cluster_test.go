@@ -2,12 +2,14 @@ package content
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -50,6 +52,8 @@ type testCluster struct {
 	network *rpctest.Network
 	nodes   []*testNode
 	random  *rand.ChaCha8
+	// thirdHost has deleted the third replica of the last upload, if that had one.
+	thirdHost core.NodeID
 	// disks applies to the nodes that start later.
 	disks     disk.Config
 	readDelay atomic.Int64 // a time.Duration
@@ -164,11 +168,22 @@ func (c *testCluster) stageBody(body io.Reader, size int64) *upload.Upload {
 	return upload
 }
 
-// sealUpload requires two intact copies of data on distinct hosts.
+// sealUpload requires two intact copies of data on distinct hosts. It deletes a third, on the last of their nodes.
 func (c *testCluster) sealUpload(upload *upload.Upload, data []byte) core.Content {
 	c.t.Helper()
-	locations, _, err := upload.Seal(c.t.Context())
-	require.NoError(c.t, err)
+	sealed := c.nodes[0].SealAll(c.t.Context(), []*Upload{upload})[0]
+	require.NoError(c.t, sealed.Err)
+	locations := sealed.Blobs
+	if sealed.Extra != nil {
+		if extra, _, isSealed := sealed.Extra.Wait(); isSealed {
+			locations = append(locations, extra)
+		}
+	}
+	if len(locations) == 3 {
+		slices.SortFunc(locations, func(a, b core.Location) int { return cmp.Compare(a.Node, b.Node) })
+		c.deleteContent(core.Content{Fingerprint: upload.Fingerprint(), Replicas: locations[2:]})
+		c.thirdHost, locations = locations[2].Node, locations[:2]
+	}
 	require.Len(c.t, locations, 2)
 	require.NotEqual(c.t, c.Members[locations[0].Node-1].Host, c.Members[locations[1].Node-1].Host)
 	require.EqualValues(c.t, sha256.Sum256(data), upload.Fingerprint())

@@ -99,6 +99,9 @@ func TestSecondSealOfSmallFragmentIsReadBack(t *testing.T) {
 	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
 		c.preferSecondNode()
 		content, target := c.saveData(c.generateData(smallSize)), c.nodes[4]
+		if target.Self == c.thirdHost { // The test needs an unused store.
+			target = c.nodes[5]
+		}
 		c.readDelay.Store(int64(target.Endpoint.Epochs().Interval() / 3))
 		go func() {
 			for target.Store.GetUsage().BlobCount < 2 {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
 )
 
 // minPatternLength makes a random byte string unique on a disk.
@@ -31,6 +32,28 @@ func corruptBlobBeforeDuplicate(victim *instance) {
 		recordMark("duplicate followed bit rot")
 		saveThrough(choose(victim.instances...))
 	}
+}
+
+// isolateFragmentsBeforeDuplicate saves a coded content again while only the fragments for a read are reachable.
+func isolateFragmentsBeforeDuplicate(i *instance) {
+	if hostCount, _ := countDomains(i.instances); hostCount < largeClusterHostCount {
+		return
+	}
+	content := i.createContent(blockSize + rand.IntN(4*blockSize))
+	i.sendSave(context.Background(), i.beginSave(core.Path(i.allocateName("build/new")), content))
+	time.Sleep(3*i.tunables.EpochInterval + time.Second)
+	var stored core.Content
+	err := i.callNode(func(ctx context.Context, n *node.Node) (err error) {
+		stored, _, err = n.LocateContent(ctx, sha256.Sum256(content))
+		return err
+	})
+	if err != nil || stored.Encoding == nil {
+		return
+	}
+	holders := core.ListNodes(stored.Encoding.Fragments[:stored.Encoding.Scheme.ParityCount])
+	isolated := i.selectInstances(func(other *instance) bool { return slices.Contains(holders, other.disk.node) })
+	defer i.blockRoutes("both", 1, isolated)()
+	i.sendSave(context.Background(), i.beginSave(core.Path(i.allocateName("build/new")), content))
 }
 
 // corruptContent durably flips a bit in each file that has a part of content, and reports whether there is one.

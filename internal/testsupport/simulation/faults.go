@@ -40,6 +40,7 @@ var infrastructureFaults = []fault{
 	{"saves stalled across a reclamation", reclaimDuringSaves},
 	{"concurrent moves of two replicas", moveReplicasConcurrently},
 	{"reads stalled across a reclamation", overwriteDuringReads},
+	{"duplicate save beside unreachable fragments", isolateFragmentsBeforeDuplicate},
 	{"partition", partitionNetwork},
 	flappingPartition,
 	{"lossy network", degradeNetwork},
