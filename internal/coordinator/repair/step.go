@@ -158,9 +158,9 @@ func (s *step) addSpareFragment(ctx context.Context, plan redundancy.Plan) error
 		return fmt.Errorf("%w: no distinct host confirmed the new fragment", core.ErrUnavailable)
 	}
 	coverage.Mark("repair added one spare fragment")
-	extended := s.stored
-	extended.Encoding = &encoding
-	_, err = s.relistContent(ctx, extended, plan, epoch)
+	exchanged := s.stored
+	exchanged.Encoding = &encoding
+	_, err = s.relistContent(ctx, exchanged, plan, epoch)
 	return err
 }
 

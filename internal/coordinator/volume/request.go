@@ -44,8 +44,8 @@ type Target struct {
 	Lifetime time.Duration
 	// Modified, if nonzero and earlier, replaces the time of the save. It is for restores of backups.
 	Modified core.Timestamp
-	// Created and RankTime restore those fields of core.File.
-	Created, RankTime core.Timestamp
+	// Created restores that field of core.File.
+	Created core.Timestamp
 	// FallbackTrashAge is nonzero in a restore from the trash. The link that it overwrites goes to the trash for this
 	// age, unless a policy gives another.
 	FallbackTrashAge time.Duration

@@ -45,7 +45,7 @@ func (s *save) prepareLink(evidence namespace.Evidence) {
 	file := core.File{
 		Fingerprint: s.claim.Fingerprint, Size: s.entry.Size, Ref: core.NewID[core.RefID](),
 		Attributes: s.target.Attributes, Modified: s.target.Modified, MD5: s.target.sourceMD5,
-		Created: s.target.Created, RankTime: s.target.RankTime, IsFromTrash: s.target.FallbackTrashAge > 0,
+		Created: s.target.Created, IsFromTrash: s.target.FallbackTrashAge > 0,
 	}
 	if !s.target.omitsMD5 {
 		file.MD5 = s.entry.MD5

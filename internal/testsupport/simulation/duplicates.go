@@ -36,9 +36,6 @@ func corruptBlobBeforeDuplicate(victim *instance) {
 
 // isolateFragmentsBeforeDuplicate saves a coded content again while only the fragments for a read are reachable.
 func isolateFragmentsBeforeDuplicate(i *instance) {
-	if hostCount, _ := countDomains(i.instances); hostCount < largeClusterHostCount {
-		return
-	}
 	content := i.createContent(blockSize + rand.IntN(4*blockSize))
 	i.sendSave(context.Background(), i.beginSave(core.Path(i.allocateName("build/new")), content))
 	time.Sleep(3*i.tunables.EpochInterval + time.Second)

@@ -74,3 +74,10 @@ func disturbEncoding(i *instance) {
 	target = choose(append(i.selectLeaders(shard.Index), target, target, target)...)
 	target.restartAfter(choose(target.killProcess, target.cutPower))
 }
+
+// killAfterSave leaves the third replica of a small file pending, so that its conversion must write another.
+func killAfterSave(i *instance) {
+	sent := i.beginSave(core.Path(i.allocateName("build/new")), i.createContent(1+rand.IntN(blockSize/16)))
+	i.sendSaveTo(context.Background(), i, sent)
+	i.restartAfter(i.killProcess)
+}

@@ -40,7 +40,8 @@ var infrastructureFaults = []fault{
 	{"saves stalled across a reclamation", reclaimDuringSaves},
 	{"concurrent moves of two replicas", moveReplicasConcurrently},
 	{"reads stalled across a reclamation", overwriteDuringReads},
-	{"duplicate save beside unreachable fragments", isolateFragmentsBeforeDuplicate},
+	{"duplicate save beside unreachable fragments", inLargeCluster(isolateFragmentsBeforeDuplicate)},
+	{"kill before the listing of a third replica", inLargeCluster(killAfterSave)},
 	{"partition", partitionNetwork},
 	flappingPartition,
 	{"lossy network", degradeNetwork},
@@ -84,6 +85,15 @@ func onVictim(inject func(victim *instance)) func(*instance) {
 	return func(target *instance) {
 		if target.victim.mayLoseDisk() {
 			inject(target.victim)
+		}
+	}
+}
+
+// inLargeCluster skips a fault unless content gets three replicas or a code.
+func inLargeCluster(inject func(*instance)) func(*instance) {
+	return func(target *instance) {
+		if hostCount, _ := countDomains(target.instances); hostCount >= largeClusterHostCount {
+			inject(target)
 		}
 	}
 }
