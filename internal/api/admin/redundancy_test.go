@@ -19,6 +19,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/background/fsck"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
@@ -200,7 +201,16 @@ func TestSavesRestoreCodedContent(t *testing.T) {
 
 		f.deleteFragments(2)
 		require.NoError(t, linkContent())
-		require.Greater(t, len(f.fetchStorage("large").Hosts), 6, "the link has waited for a replica")
+		stored := f.locateContent(sampleFiles["large"])
+		probed := redundancy.NewProbeResult(stored, func(location core.Location) core.Presence {
+			holder := f.Nodes[slices.Index(f.listNodeIDs(), location.Node)]
+			if holder.Blobs.CheckPresence(blob.Key{Fingerprint: stored.Fingerprint, ID: location.Blob}) != nil {
+				return core.Missing
+			}
+			return core.Present
+		})
+		require.True(t, probed.IsDurable(f.Nodes[0].Mirror), "the link has waited for a fragment")
+		require.Empty(t, stored.Replicas)
 		f.waitForConvergence()
 
 		f.deleteFragments(3)
