@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/platform/rawsocket"
 )
 
 const (
@@ -73,12 +74,12 @@ func (l batchingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &batchingConn{TCPConn: conn}, nil
+	return &batchingConn{Conn: rawsocket.Wrap(conn)}, nil
 }
 
 // batchingConn buffers its writes between startBatch and flushBatch.
 type batchingConn struct {
-	*net.TCPConn
+	*rawsocket.Conn
 	// shouldLinger means that the client may still be sending a body.
 	shouldLinger atomic.Bool
 	// recentBytes were written since the connection was last idle.
@@ -96,14 +97,14 @@ func (c *batchingConn) Write(data []byte) (int, error) {
 	if c.batch != nil {
 		return c.batch.Write(data)
 	}
-	return c.TCPConn.Write(data)
+	return c.Conn.Write(data)
 }
 
 func (c *batchingConn) startBatch() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.batch = batchBuffers.Get().(*bufio.Writer)
-	c.batch.Reset(c.TCPConn)
+	c.batch.Reset(c.Conn)
 }
 
 // flushBatch closes the connection if it fails, because net/http counts the lost bytes as sent.

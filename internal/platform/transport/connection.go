@@ -12,6 +12,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/counters"
+	"github.com/wutong-build/dedupvol/internal/platform/rawsocket"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
@@ -78,6 +79,9 @@ type connection struct {
 func (t *Transport) newConnection(
 	raw net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, protocols ...string,
 ) *connection {
+	if tcp, ok := raw.(*net.TCPConn); ok {
+		raw = rawsocket.Wrap(tcp)
+	}
 	c := &connection{socket: socket{Conn: raw}}
 	c.socket.resizeReadBuffer(initialReadBufferSize)
 	c.tls, c.recordSize = role(&c.socket, t.getKeyring().newTLSConfig(&c.key, protocols...)), streamRecordSize
@@ -92,20 +96,27 @@ func (t *Transport) newConnection(
 // configureForLink also turns off TCP's keepalives, which would be heartbeats between all pairs of nodes.
 func (c *connection) configureForLink() {
 	c.recordSize = linkRecordSize
-	if tcp, ok := c.socket.Conn.(*net.TCPConn); ok {
+	if tcp, ok := c.socket.Conn.(*rawsocket.Conn); ok {
 		_ = tcp.SetKeepAlive(false) // fails only if the connection is closed
 	}
 }
 
 // writeFrames sends frames in as few TLS records and system calls as possible.
 func (c *connection) writeFrames(frames ...frame) error {
+	if err := c.bufferFrames(frames...); err != nil {
+		return err
+	}
+	return c.socket.flushBuffer(0)
+}
+
+// bufferFrames encrypts frames. It blocks only if the socket's buffer reaches socketBufferSize.
+func (c *connection) bufferFrames(frames ...frame) error {
 	buffer := recordBuffers.Get().(*[streamRecordSize]byte)
 	c.record = buffer[:0]
 	defer func() {
 		c.record = nil
 		recordBuffers.Put(buffer)
 	}()
-	c.socket.isBatching.Store(true)
 	for _, f := range frames {
 		counters.PeerFrames.WithLabelValues(frameTypeNames[f.frameType]).Inc()
 		header := [headerSize]byte{byte(f.frameType)}
@@ -118,7 +129,6 @@ func (c *connection) writeFrames(frames ...frame) error {
 			return err
 		}
 	}
-	c.socket.isBatching.Store(false)
 	_, err := c.tls.Write(c.record)
 	return err
 }
@@ -131,6 +141,9 @@ func (c *connection) appendBytes(data []byte) error {
 			record = append(c.record, record...)
 		}
 		if _, err := c.tls.Write(record); err != nil {
+			return err
+		}
+		if err := c.socket.flushBuffer(socketBufferSize); err != nil {
 			return err
 		}
 		c.record, data = c.record[:0], data[free:]

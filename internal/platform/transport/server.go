@@ -72,6 +72,7 @@ func (s *server) serveConnection(raw net.Conn) error {
 	if err != nil {
 		return err
 	}
+	conn.socket.isBuffering = true
 	conn.bindKey()
 	switch conn.tls.ConnectionState().NegotiatedProtocol {
 	case linkProtocol:
@@ -104,7 +105,7 @@ func (s *server) serveLink(conn *connection) error {
 	conn.socket.onBulkRead = activate
 	activate()
 	end.cancel(s.readRequests(conn, func(reply frame) {
-		end.queue.enqueueFrame(reply, math.MaxInt)
+		end.queue.sendFrame(reply, math.MaxInt)
 		activate()
 	}))
 	return context.Cause(end.ctx)
