@@ -21,8 +21,6 @@ set -euo pipefail
 
 repository=$(realpath "$(dirname "$0")/..")
 readonly fleet=$repository/scripts/fleet.sh
-# The fill splits shards at fill_split_rows. With run_split_rows they then neither split nor merge.
-readonly fill_split_rows=400 run_split_rows=1500 paths_per_shard=80
 
 declare -A options=([preset]=small [binary]=$repository/bin/dedupvol [bench]=$repository/bin/dedupvol [base-port]=15000)
 while [[ ${1:-} == -* ]]; do
@@ -33,14 +31,17 @@ while [[ ${1:-} == -* ]]; do
     *) sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2 ;;
   esac
 done
+# Nodes, shards, saves per second, and --split-rows of the fill and of the load. The load's keeps the shards from
+# merging, and lets few of them split.
 case ${options[preset]} in
-  small) defaults=(12 500 60) ;;
-  large) defaults=(100 650 500) ;;
-  hot) defaults=(24 500 1000) && export NODE_CPUS=${NODE_CPUS:-$(echo {0..23})} ;;
+  small) defaults=(12 500 60 400 640) ;;
+  large) defaults=(100 650 500 1500 2400) ;;
+  hot) defaults=(24 500 1000 4000 1000000) && export NODE_CPUS=${NODE_CPUS:-$(echo {0..23})} ;;
   *) echo "unknown preset ${options[preset]}; expected small, large or hot" >&2 && exit 2 ;;
 esac
 readonly node_count=${options[nodes]:-${defaults[0]}} shard_count=${options[shards]:-${defaults[1]}}
 readonly rate=${options[rate]:-${defaults[2]}} seconds=${options[seconds]:-30}
+readonly fill_split_rows=${defaults[3]} run_split_rows=${defaults[4]}
 read -ra serve_flags <<<"${options[serve-flags]:-}"
 
 directory=$(realpath -m "${options[directory]:-$(mktemp -d "${TMPDIR:-/tmp}/fleet.XXXXXX")}")
@@ -85,12 +86,13 @@ write_profile() {
 }
 
 if [[ ! -e $directory/filled ]]; then
-  start_cluster $fill_split_rows
-  "$BENCH" bench --keep --heap 0 --content-key fleet --duration 10m --count $((shard_count * paths_per_shard)) fleet-fill
+  start_cluster "$fill_split_rows"
+  "$BENCH" bench --keep --heap 0 --content-key fleet --duration 10m --clients $((node_count / 3 + 1)) \
+    --count $((shard_count * fill_split_rows / 5)) fleet-fill
   wait_until_quiet 'msg=split' 11 240
   touch "$directory/filled"
 fi
-start_cluster $run_split_rows
+start_cluster "$run_split_rows"
 wait_until_quiet 'msg="installed snapshot"' 4 40
 echo "set up after $SECONDS s: $("$fleet" status)"
 

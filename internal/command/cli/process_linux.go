@@ -1,6 +1,11 @@
 package cli
 
-import "golang.org/x/sys/unix"
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // preallocatedDescriptorCount costs 8 bytes of kernel memory each.
 const preallocatedDescriptorCount = 16 << 10
@@ -15,4 +20,16 @@ func growDescriptorTable() {
 	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, highest); err == nil {
 		_ = unix.Close(descriptor)
 	}
+}
+
+// timerSlack is how much later than requested the kernel may end a sleep. Go's timers have a resolution of 1 ms anyway.
+const timerSlack = 500 * time.Microsecond
+
+// raiseTimerSlack lengthens the runtime's sleeps of a few microseconds. Its monitor thread polls with them whenever any
+// goroutine runs or is in a system call, which was two thirds of a node's context switches and a fifth of its CPU time.
+// In exchange, the processor of a blocked thread is taken over up to 1 ms later. See journal/request-cost.md.
+//
+// Later threads inherit the value. A failure, as in a build with cgo, costs only that CPU time.
+func raiseTimerSlack() {
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }

@@ -110,6 +110,7 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 				return err
 			}
 			growDescriptorTable()
+			raiseTimerSlack()
 			core.RandomizeTickPhase()
 			cacheBytes.Store(n.Database.CacheBytes + n.Content.CacheBytes)
 			return run(ctx, config)

@@ -1,13 +1,8 @@
 package counters
 
 import (
-	"syscall"
-	"unsafe"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/wutong-build/dedupvol/internal/platform/rawsocket"
 )
 
 // WrapFS returns files with counters of its writes and syncs. Their cause is the category with which the file was
@@ -43,7 +38,6 @@ func (c countingFS) Unwrap() vfs.FS { return c.FS }
 type countingFile struct {
 	vfs.File
 	bytes, syncs prometheus.Counter
-	isWAL        bool
 }
 
 func wrapFile(file vfs.File, category vfs.DiskWriteCategory, openErr error) (vfs.File, error) {
@@ -51,7 +45,7 @@ func wrapFile(file vfs.File, category vfs.DiskWriteCategory, openErr error) (vfs
 		return nil, openErr
 	}
 	cause := string(category)
-	return &countingFile{file, diskBytes.WithLabelValues(cause), diskSyncs.WithLabelValues(cause), cause == "pebble-wal"}, nil
+	return &countingFile{file, diskBytes.WithLabelValues(cause), diskSyncs.WithLabelValues(cause)}, nil
 }
 
 func (f *countingFile) Write(data []byte) (int, error) {
@@ -61,13 +55,6 @@ func (f *countingFile) Write(data []byte) (int, error) {
 }
 
 func (f *countingFile) WriteAt(data []byte, offset int64) (int, error) {
-	if f.isWAL && rawsocket.X("block") {
-		count, errno := rawsocket.CallBlocking(syscall.SYS_PWRITE64, f.Fd(), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), uintptr(offset))
-		if errno == 0 && int(count) == len(data) {
-			f.bytes.Add(float64(count))
-			return len(data), nil
-		}
-	}
 	count, err := f.File.WriteAt(data, offset)
 	f.bytes.Add(float64(count))
 	return count, err
@@ -80,12 +67,6 @@ func (f *countingFile) Sync() error {
 
 func (f *countingFile) SyncData() error {
 	f.syncs.Inc()
-	if rawsocket.X("block") {
-		if _, errno := rawsocket.CallBlocking(syscall.SYS_FDATASYNC, f.Fd(), 0, 0, 0); errno != 0 {
-			return errno
-		}
-		return nil
-	}
 	return f.File.SyncData()
 }
 

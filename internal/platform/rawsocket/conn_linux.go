@@ -1,3 +1,5 @@
+//go:build !race
+
 package rawsocket
 
 import (
@@ -26,7 +28,6 @@ type transfer struct {
 	// attempt is called whenever the socket may be ready, until it returns true.
 	attempt func(fd uintptr) bool
 	buffer  []byte
-	mayWait bool
 	count   int
 	errno   syscall.Errno
 }
@@ -43,7 +44,8 @@ func (t *transfer) callKernel(number, fd uintptr) {
 	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
 		var count uintptr
 		remaining := t.buffer[t.count:]
-		count, _, t.errno = syscall.RawSyscall(number, fd, uintptr(unsafe.Pointer(&remaining[0])), uintptr(len(remaining)))
+		count, _, t.errno = syscall.RawSyscall(
+			number, fd, uintptr(unsafe.Pointer(&remaining[0])), uintptr(len(remaining)))
 		if t.errno == 0 {
 			t.count += int(count)
 		}
@@ -59,14 +61,14 @@ func (t *transfer) attemptWrite(fd uintptr) (isDone bool) {
 	for t.errno = 0; t.errno == 0 && t.count < len(t.buffer); {
 		t.callKernel(syscall.SYS_WRITE, fd)
 	}
-	return t.errno != syscall.EAGAIN || !t.mayWait
+	return t.errno != syscall.EAGAIN
 }
 
 // runTransfer returns the errors that package net would, which net/http tells apart by their operation.
-func (c *Conn) runTransfer(t *transfer, operation string, buffer []byte, mayWait bool) (int, error) {
+func (c *Conn) runTransfer(t *transfer, operation string, buffer []byte) (int, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.buffer, t.mayWait, t.count, t.errno = buffer, mayWait, 0, 0
+	t.buffer, t.count, t.errno = buffer, 0, 0
 	var err error
 	if t == &c.reader {
 		err = c.raw.Read(t.attempt)
@@ -76,7 +78,7 @@ func (c *Conn) runTransfer(t *transfer, operation string, buffer []byte, mayWait
 	t.buffer = nil
 	if failure, ok := errors.AsType[*net.OpError](err); ok {
 		failure.Op = operation
-	} else if err == nil && t.errno != 0 && t.errno != syscall.EAGAIN {
+	} else if err == nil && t.errno != 0 {
 		err = &net.OpError{
 			Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(),
 			Err: os.NewSyscallError(operation, t.errno),
@@ -86,10 +88,10 @@ func (c *Conn) runTransfer(t *transfer, operation string, buffer []byte, mayWait
 }
 
 func (c *Conn) Read(buffer []byte) (int, error) {
-	if len(buffer) == 0 || len(buffer) > maxRawBytes || !X("raw") {
+	if len(buffer) == 0 || len(buffer) > maxRawBytes {
 		return c.TCPConn.Read(buffer)
 	}
-	count, err := c.runTransfer(&c.reader, "read", buffer, true)
+	count, err := c.runTransfer(&c.reader, "read", buffer)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -97,13 +99,8 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 }
 
 func (c *Conn) Write(data []byte) (int, error) {
-	if len(data) > maxRawBytes || !X("raw") {
+	if len(data) > maxRawBytes {
 		return c.TCPConn.Write(data)
 	}
-	return c.runTransfer(&c.writer, "write", data, true)
-}
-
-// TryWrite writes as much of data as the socket takes at once. It must not be called during a Write.
-func (c *Conn) TryWrite(data []byte) (int, error) {
-	return c.runTransfer(&c.writer, "write", data, false)
+	return c.runTransfer(&c.writer, "write", data)
 }

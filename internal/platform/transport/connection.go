@@ -103,20 +103,13 @@ func (c *connection) configureForLink() {
 
 // writeFrames sends frames in as few TLS records and system calls as possible.
 func (c *connection) writeFrames(frames ...frame) error {
-	if err := c.bufferFrames(frames...); err != nil {
-		return err
-	}
-	return c.socket.flushBuffer(0)
-}
-
-// bufferFrames encrypts frames. It blocks only if the socket's buffer reaches socketBufferSize.
-func (c *connection) bufferFrames(frames ...frame) error {
 	buffer := recordBuffers.Get().(*[streamRecordSize]byte)
 	c.record = buffer[:0]
 	defer func() {
 		c.record = nil
 		recordBuffers.Put(buffer)
 	}()
+	c.socket.isBatching.Store(true)
 	for _, f := range frames {
 		counters.PeerFrames.WithLabelValues(frameTypeNames[f.frameType]).Inc()
 		header := [headerSize]byte{byte(f.frameType)}
@@ -129,6 +122,7 @@ func (c *connection) bufferFrames(frames ...frame) error {
 			return err
 		}
 	}
+	c.socket.isBatching.Store(false)
 	_, err := c.tls.Write(c.record)
 	return err
 }
@@ -141,9 +135,6 @@ func (c *connection) appendBytes(data []byte) error {
 			record = append(c.record, record...)
 		}
 		if _, err := c.tls.Write(record); err != nil {
-			return err
-		}
-		if err := c.socket.flushBuffer(socketBufferSize); err != nil {
 			return err
 		}
 		c.record, data = c.record[:0], data[free:]

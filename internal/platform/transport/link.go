@@ -99,7 +99,7 @@ func (t *Transport) Send(address string, message []byte) {
 		return
 	}
 	l := t.getLink(address)
-	l.queue.sendFrame(frame{frameType: frameMessage, payload: message}, messageQueueLimit)
+	l.queue.enqueueFrame(frame{frameType: frameMessage, payload: message}, messageQueueLimit)
 	t.activateLink(l)
 }
 
@@ -228,7 +228,7 @@ func (l *link) sendRequest(ctx context.Context, request []byte, result chan []by
 		return 0, err
 	}
 	l.lastTag++
-	if !l.queue.sendFrame(frame{frameRequest, l.lastTag, request}, callQueueLimit) {
+	if !l.queue.enqueueFrame(frame{frameRequest, l.lastTag, request}, callQueueLimit) {
 		return 0, errQueueFull
 	}
 	l.pending[l.lastTag] = result

@@ -4,9 +4,6 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"time"
-
-	"github.com/wutong-build/dedupvol/internal/platform/rawsocket"
 )
 
 // sendQueue hands frames from many goroutines to the one that writes a link.
@@ -16,30 +13,9 @@ type sendQueue struct {
 	mu        sync.Mutex
 	frames    []frame
 	byteCount int
-	// writeMu is held by whoever writes to conn.
-	writeMu      sync.Mutex
-	conn         *connection
-	lastWrite    time.Time
-	hasRemainder bool
 }
 
 func newSendQueue() *sendQueue { return &sendQueue{wakeup: make(chan struct{}, 1)} }
-
-func (q *sendQueue) sendFrame(f frame, byteLimit int) bool {
-	if !rawsocket.X("direct") || len(f.payload) > 64<<10 || !q.writeMu.TryLock() {
-		return q.enqueueFrame(f, byteLimit)
-	}
-	defer q.writeMu.Unlock()
-	if q.conn == nil || q.hasRemainder || time.Since(q.lastWrite) < 100*time.Microsecond || !q.isEmpty() {
-		return q.enqueueFrame(f, byteLimit)
-	}
-	if q.conn.bufferFrames(f) != nil || !q.conn.socket.tryFlush() {
-		q.hasRemainder = true
-		q.enqueueFrame(frame{frameType: frameKeepalive}, byteLimit)
-	}
-	q.lastWrite = time.Now()
-	return true
-}
 
 // enqueueFrame adds f unless more than byteLimit bytes are waiting. It never blocks.
 func (q *sendQueue) enqueueFrame(f frame, byteLimit int) bool {
@@ -65,9 +41,6 @@ func (q *sendQueue) isEmpty() bool {
 // writeBatches writes the queued frames to conn until ctx ends or a write fails.
 func (q *sendQueue) writeBatches(ctx context.Context, conn *connection) error {
 	var batch []frame
-	q.writeMu.Lock()
-	q.conn = conn
-	q.writeMu.Unlock()
 	for {
 		select {
 		case <-q.wakeup:
@@ -76,17 +49,11 @@ func (q *sendQueue) writeBatches(ctx context.Context, conn *connection) error {
 		}
 		// The scheduler runs a woken goroutine before all others, which would make every batch
 		// one frame long. Yielding lets runnable senders go first; with none it returns at once.
-		if !rawsocket.X("noyield") {
-			runtime.Gosched()
-		}
-		q.writeMu.Lock()
+		runtime.Gosched()
 		q.mu.Lock()
 		batch, q.frames, q.byteCount = q.frames, batch[:0], 0
 		q.mu.Unlock()
-		err := conn.writeFrames(batch...)
-		q.lastWrite, q.hasRemainder = time.Now(), false
-		q.writeMu.Unlock()
-		if err != nil {
+		if err := conn.writeFrames(batch...); err != nil {
 			return err
 		}
 		clear(batch)

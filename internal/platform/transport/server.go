@@ -72,7 +72,6 @@ func (s *server) serveConnection(raw net.Conn) error {
 	if err != nil {
 		return err
 	}
-	conn.socket.isBuffering = true
 	conn.bindKey()
 	switch conn.tls.ConnectionState().NegotiatedProtocol {
 	case linkProtocol:
@@ -105,7 +104,7 @@ func (s *server) serveLink(conn *connection) error {
 	conn.socket.onBulkRead = activate
 	activate()
 	end.cancel(s.readRequests(conn, func(reply frame) {
-		end.queue.sendFrame(reply, math.MaxInt)
+		end.queue.enqueueFrame(reply, math.MaxInt)
 		activate()
 	}))
 	return context.Cause(end.ctx)

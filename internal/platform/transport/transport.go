@@ -103,7 +103,6 @@ func (t *Transport) openConnection(ctx context.Context, address, protocol string
 		}
 		return nil, err
 	}
-	conn.socket.isBuffering = true
 	conn.bindKey()
 	return conn, nil
 }
