@@ -12,13 +12,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // deliveryTimeout outlasts an election at an index shard.
 const deliveryTimeout = 3 * time.Second
 
-// DeliverAcquisitions is the shard.Delivery of namespace.Acquisitions.
+// DeliverAcquisitions is the multiraft.Delivery of namespace.Acquisitions.
 func (s *Service) DeliverAcquisitions(ctx context.Context, rows []fsm.Record[namespace.Acquisition]) []bool {
 	acquisitions := make([]index.Acquisition, len(rows))
 	for position, row := range rows {
@@ -30,7 +31,7 @@ func (s *Service) DeliverAcquisitions(ctx context.Context, rows []fsm.Record[nam
 	return deliverToIndex(ctx, s, acquisitions, s.index.AcquireRefs)
 }
 
-// DeliverReleases is the shard.Delivery of namespace.Releases.
+// DeliverReleases is the multiraft.Delivery of namespace.Releases.
 func (s *Service) DeliverReleases(ctx context.Context, rows []fsm.Record[namespace.Release]) []bool {
 	refs := make([]index.Ref, len(rows))
 	for position, row := range rows {
@@ -53,7 +54,7 @@ func deliverToIndex[Item interface{ GetKey() shard.Key }](
 			selected, positions = append(selected, item), append(positions, position)
 		}
 	}
-	sendCtx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	sendCtx, cancel := context.WithTimeout(ctx, routing.GetMaxDelay(ctx)+deliveryTimeout)
 	defer cancel()
 	isDone := make([]bool, len(items))
 	for rank, isSent := range send(sendCtx, selected) {

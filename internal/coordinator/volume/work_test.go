@@ -73,6 +73,9 @@ func startWorkMeter(t *testing.T) *workMeter {
 	m := &workMeter{frameCount: new(atomic.Int64)}
 	m.testCluster = testCluster{t, nodetest.Start(t, 4, func(config *node.Config) {
 		config.Transport = frameCounter{config.Transport, m.frameCount}
+		// Each pruning causes a checkpoint, which would write the outbox rows of whichever requests precede it.
+		config.Shard.ResultRetention = 4 * time.Hour
+		config.EpochInterval = 30 * time.Second // Pending blobs are then always looked up after the checkpoint.
 	})}
 	time.Sleep(2 * time.Minute) // The balancer adds the voters.
 	m.idleWork = m.measureWork(func() {})
@@ -97,8 +100,8 @@ func (m *workMeter) readCounts() (counts workCounts) {
 
 // measureWork includes the delivery of the outboxes, and the last checkpoints.
 func (m *workMeter) measureWork(run func()) workCounts {
-	// An idle follower may wait 30 s for its next tick.
-	end, before := time.After(40*time.Second), m.readCounts()
+	// An idle follower may learn a commit after 30 s, and wait as long for the tick that follows the checkpoint's age.
+	end, before := time.After(90*time.Second), m.readCounts()
 	run()
 	<-end
 	counts := m.readCounts()
@@ -143,25 +146,25 @@ func TestWorkOfSingleRequests(t *testing.T) {
 				}
 			})
 		}
-		requireWork("new", workCounts{21, 12.6, 9, 2.1, 18, 26, 1050}, func(index int) {
+		requireWork("new", workCounts{21, 12, 9, 2, 15, 26, 1000}, func(index int) {
 			m.putFile(index, formatWorkPath("new", index), formatWorkContent(index))
 		})
-		requireWork("duplicate", workCounts{12.2, 6.6, 7, 1.1, 10.6, 18, 550}, func(index int) {
+		requireWork("duplicate", workCounts{12, 6.2, 7, 1, 9.3, 19, 600}, func(index int) {
 			m.putFile(index, formatWorkPath("duplicate", index), formatWorkContent(index))
 		})
 		// The duplicates have the popularity of the workload small-duplicate.
 		popularity := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, fileCount/20)
-		requireWork("70% duplicates", workCounts{12.9, 8.4, 5.1, 1.4, 13.7, 20.5, 720}, func(index int) {
+		requireWork("70% duplicates", workCounts{12.9, 7.9, 5, 1.3, 11, 20.5, 760}, func(index int) {
 			contentIndex := fileCount + index
 			if index%10 < 7 {
 				contentIndex = int(popularity.Uint64())
 			}
 			m.putFile(index, formatWorkPath("mixed", index), formatWorkContent(contentIndex))
 		})
-		requireWork("read", workCounts{0, 0, 2, 0, 3.4, 5.7, 175}, func(index int) {
+		requireWork("read", workCounts{0, 0.05, 2, 0, 3.2, 6.5, 230}, func(index int) {
 			m.requireContent(index, formatWorkPath("duplicate", index), formatWorkContent(index))
 		})
-		requireWork("delete", workCounts{15.1, 6.7, 10, 1.1, 7.8, 8.6, 430}, func(index int) {
+		requireWork("delete", workCounts{12, 6.2, 10, 1, 6.2, 13, 450}, func(index int) {
 			m.deleteFile(formatWorkPath("duplicate", index))
 		})
 	})
@@ -185,19 +188,19 @@ func TestWorkOfBatches(t *testing.T) {
 				}
 			})
 		}
-		expected := workCounts{21.8, 0.5, 9.2, 0.09, 1.2, 1.2, 340}
+		expected := workCounts{21, 0.39, 9, 0.07, 0.6, 0.9, 330}
 		requireWork("new", "new", expected, func(batch []volume.BufferedPut) {
 			m.requireSaved(coordinator.PutAll(t.Context(), batch))
 		})
-		expected = workCounts{12.6, 0.3, 7.2, 0.05, 0.7, 0.8, 160}
+		expected = workCounts{12, 0.2, 7.2, 0.03, 0.3, 0.6, 190}
 		requireWork("duplicate", "duplicate", expected, func(batch []volume.BufferedPut) {
 			m.requireSaved(coordinator.LinkAll(t.Context(), listLinks(batch)))
 		})
-		expected = workCounts{0, 0, 2, 0, 0.01, 0.03, 55}
+		expected = workCounts{0, 0, 2, 0, 0.01, 0.03, 70}
 		requireWork("read", "duplicate", expected, func(batch []volume.BufferedPut) {
 			m.requireTree(3, batch, false)
 		})
-		expected = workCounts{15.6, 0.25, 10, 0.04, 0.5, 0.45, 125}
+		expected = workCounts{15, 0.12, 10, 0.02, 0.1, 0.2, 130}
 		requireWork("delete", "duplicate", expected, func(batch []volume.BufferedPut) {
 			requests := make([]volume.DeleteRequest, len(batch))
 			for index := range batch {

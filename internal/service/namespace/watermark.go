@@ -28,16 +28,14 @@ const (
 	watermarkPollTimeout = time.Second
 	// collectionRetryInterval separates the rounds that wait for a shard or for its acquisitions.
 	collectionRetryInterval = 500 * time.Millisecond
-	// A round raises the floors in about maxRaiseBatchCount batches of at least minRaiseBatchSize shards, so
-	// that its log writes do not coincide on all hosts.
-	minRaiseBatchSize  = 4
-	maxRaiseBatchCount = 100
+	// raiseBatchSize is the number of shards whose floors a round raises at the same time.
+	raiseBatchSize = 16
 )
 
 // RaiseWatermark asks for the cluster's watermark to reach target, and returns its value after a short
 // wait. Links with a lower epoch are fenced from then on.
 func (c Client) RaiseWatermark(ctx context.Context, target core.Epoch) (core.Epoch, error) {
-	return watermarkQuery.Call(ctx, c.router, fsm.Header{}, &target)
+	return watermarkQuery.Call(routing.WithMaxDelay(ctx, watermarkPollTimeout), c.router, fsm.Header{}, &target)
 }
 
 func serveReport(_ context.Context, reader *fsm.Reader, _ shard.Key, _ *codec.Empty) (watermarkReport, error) {
@@ -122,13 +120,14 @@ func (c *watermarkCollector) runRounds(ctx context.Context, leader *multiraft.Le
 			}
 			continue
 		}
-		c.raiseShards(ctx, leader.Router(), target)
+		c.raiseShards(ctx, leader, target)
 	}
 }
 
 // raiseShards returns once the watermark has reached target. Each round calls only the shards that are
 // still below it, so one unavailable shard causes no load on the others.
-func (c *watermarkCollector) raiseShards(ctx context.Context, router *routing.Router, target core.Epoch) {
+func (c *watermarkCollector) raiseShards(ctx context.Context, leader *multiraft.Leader, target core.Epoch) {
+	router := leader.Router()
 	lagging := keyRange{end: maxKey}.splitByShards(router.Map().List(shard.Namespace))
 	for len(lagging) > 0 && ctx.Err() == nil {
 		reports, errs := rangeOperation[codec.Empty, watermarkReport]{
@@ -145,15 +144,25 @@ func (c *watermarkCollector) raiseShards(ctx context.Context, router *routing.Ro
 			}
 		}
 		c.raiseTo(0, round.watermark)
-		batchSize := max(len(round.raises)/maxRaiseBatchCount, minRaiseBatchSize)
-		for raises := range slices.Chunk(round.raises, batchSize) {
-			raiseFloorCommand.CallBatch(ctx, router, raises)
-		}
+		raiseFloors(ctx, leader, round.raises)
 		if lagging = round.lagging; len(lagging) > 0 && len(round.raises) == 0 {
 			coverage.Mark("watermark waited for a shard")
 			core.Sleep(ctx, collectionRetryInterval)
 		}
 	}
+}
+
+// raiseFloors gives each batch another part of the gathering delay. A busy shard then needs no log entry of its own,
+// and those of the others do not coincide on all hosts. No batch waits for a slow shard of another.
+func raiseFloors(ctx context.Context, leader *multiraft.Leader, raises []raiseCall) {
+	const spreadShardCount = 1024 // This many shards use the whole delay.
+	var batches sync.WaitGroup
+	for index, batch := range slices.Collect(slices.Chunk(raises, raiseBatchSize)) {
+		maxDelay := leader.GetGatheringDelay() * time.Duration(index*raiseBatchSize) /
+			time.Duration(max(len(raises), spreadShardCount))
+		batches.Go(func() { raiseFloorCommand.CallBatch(routing.WithMaxDelay(ctx, maxDelay), leader.Router(), batch) })
+	}
+	batches.Wait()
 }
 
 func (r watermarkReport) getEnd() shard.Key { return cmp.Or(r.End, maxKey) }

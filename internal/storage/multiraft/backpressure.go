@@ -35,6 +35,12 @@ func (b *outboxBacklog) addRows(delta int64) {
 	b.releaseUnlessAbove(b.maxRowCount)
 }
 
+func (b *outboxBacklog) countDeliverableRows() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return max(b.rowCount-b.stalledCount, 0)
+}
+
 func (b *outboxBacklog) resetRows() { b.addRows(math.MinInt64) }
 
 func (b *outboxBacklog) addStalledRows(delta int64) {

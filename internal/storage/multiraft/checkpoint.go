@@ -15,9 +15,9 @@ import (
 // The stored descriptor is always current, so splits, merges, snapshots and recovery can rely on Pebble alone.
 
 const (
-	// checkpointTicks is the age of the oldest change at which a tick or an entry causes a checkpoint. It is many times the
-	// life of an outbox row.
-	checkpointTicks = 30
+	// checkpointTicks is the age of the oldest change at which a tick or an entry causes a checkpoint. It is many
+	// times the life of an outbox row, whose delivery and acknowledgement are both gathered.
+	checkpointTicks = 150
 	// checkpointLogDivisor limits one table to this fraction of Config.MaxLogBytes. The limit also bounds the time
 	// for which a checkpoint delays the log writes of the node.
 	checkpointLogDivisor = 4

@@ -3,9 +3,11 @@ package multiraft
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
 // Delivery performs rows of an Outbox and reports which ones are done.
@@ -34,10 +36,18 @@ func NewOutboxTask[Payload any](outbox fsm.Outbox[Payload], deliver Delivery[Pay
 				return record
 			},
 			Process: func(ctx context.Context, rows []fsm.Record[Payload]) {
+				ctx = routing.WithMaxDelay(ctx, leader.getOutboxDelay())
 				deliveredCount := outbox.AcknowledgeRows(ctx, leader.Router(), rows, deliver(ctx, rows))
 				undeliveredCount.Add(int64(len(rows) - deliveredCount))
 			},
 			FinishPass: func() { setStalledCount(undeliveredCount.Swap(0)) },
 		}.Run(ctx, leader)
 	}
+}
+
+// getOutboxDelay shortens GetGatheringDelay as the outboxes fill, so that gathering never causes backpressure.
+func (l *Leader) getOutboxDelay() time.Duration {
+	maxRowCount := l.replica.store.config.MaxOutboxRows
+	freeCount := max(maxRowCount-l.replica.backlog.countDeliverableRows(), 0)
+	return l.GetGatheringDelay() * time.Duration(freeCount) / time.Duration(maxRowCount)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
 // pruneResults is the Task that removes results after Config.ResultRetention or their expiry.
@@ -27,7 +28,7 @@ func pruneResults(ctx context.Context, leader *Leader) {
 			isNeeded, err = leader.hasPrunableResults(prune)
 		}
 		if err == nil && isNeeded {
-			_, err = fsm.NewPruneCommand(kind).Call(ctx, store.config.Router,
+			_, err = fsm.NewPruneCommand(kind).Call(routing.WithMaxDelay(ctx, leader.GetGatheringDelay()), store.config.Router,
 				fsm.Header{Key: leader.GetStatus().Descriptor.Start}, prune)
 		}
 		leader.LogFailure(ctx, "prune results", err)

@@ -48,6 +48,7 @@ type replica struct {
 
 	mu       sync.Mutex
 	inbox    inbox
+	gathered gatheredCommands
 	isClosed bool
 	wake     chan struct{}
 
@@ -177,6 +178,7 @@ func (r *replica) closeInbox() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.isClosed = true
+	r.gathered.moveTo(&r.inbox)
 	finishSubmissions(r.inbox.submissions, false)
 	r.endLeadership()
 }

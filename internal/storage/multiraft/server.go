@@ -36,7 +36,7 @@ func (s *Store) serveRequest(ctx context.Context, received *routing.Request) (*r
 		default:
 			var err error
 			reply.Term = r.reportLeaderTerm(received.WitnessGeneration)
-			if reply.Results, err = r.executeOperations(ctx, received.Operations, reply.Term != nil); err != nil {
+			if reply.Results, err = r.executeOperations(ctx, received, reply.Term != nil); err != nil {
 				return nil, err
 			}
 		}
@@ -58,7 +58,8 @@ func (s *Store) serveRequest(ctx context.Context, received *routing.Request) (*r
 
 // executeOperations returns no results if the replica does not lead, or stops leading first.
 // hasWitnesses means that the router confirms the leadership for a query.
-func (r *replica) executeOperations(ctx context.Context, operations []routing.Operation, hasWitnesses bool) ([]routing.Result, error) {
+func (r *replica) executeOperations(ctx context.Context, received *routing.Request, hasWitnesses bool) ([]routing.Result, error) {
+	operations := received.Operations
 	first := &operations[0]
 	r.recordLoad(operations)
 	switch registered := &r.machine.Handlers[first.Code]; {
@@ -71,7 +72,8 @@ func (r *replica) executeOperations(ctx context.Context, operations []routing.Op
 		}
 		return r.runQueries(ctx, registered, operations), nil
 	case registered.Apply != nil || fsm.ChangesDescriptor(first):
-		if submitted := (&submission{operations: operations}); r.executeCommands(ctx, submitted) {
+		submitted := &submission{operations: operations, maxDelay: received.MaxDelay}
+		if r.executeCommands(ctx, submitted) {
 			return submitted.results, nil
 		}
 		return nil, nil

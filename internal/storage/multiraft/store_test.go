@@ -63,7 +63,7 @@ func TestDeposedLeaderServesNoStaleRead(t *testing.T) {
 		c.isolateNode(1)
 		require.True(c, deposed.GetStatus().IsLeader)
 		results, err := deposed.replica.executeOperations(c.Context(),
-			[]routing.Operation{counterQuery.EncodeCall(fsm.Header{Key: "a"}, &codec.Empty{}).Operation}, false)
+			&routing.Request{Operations: []routing.Operation{counterQuery.EncodeCall(fsm.Header{Key: "a"}, &codec.Empty{}).Operation}}, false)
 		require.NoError(c, err)
 		require.Empty(c, results)
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -29,6 +30,8 @@ type submission struct {
 	done chan bool
 	// awaited, if not nil, makes the leader remove the operations that may have been abandoned.
 	awaited *awaitedCommands
+	// maxDelay is routing.Request.MaxDelay.
+	maxDelay time.Duration
 }
 
 // readRound is one ReadIndex request and the barriers that were queued before it.
@@ -68,11 +71,18 @@ type leadership struct {
 // runSubmission hands submitted to the replica's goroutine and reports whether it succeeded.
 func (r *replica) runSubmission(ctx context.Context, submitted *submission) bool {
 	submitted.done = make(chan bool, 1)
-	if !r.updateInbox(func(queued *inbox) { queued.submissions = append(queued.submissions, submitted) }) {
-		return false
-	}
+	isQueued := r.updateInbox(func(queued *inbox) {
+		queued.submissions = append(queued.submissions, submitted)
+		if len(submitted.operations) > 0 {
+			r.gathered.moveTo(queued)
+		}
+	})
+	return isQueued && submitted.waitForOutcome(ctx)
+}
+
+func (s *submission) waitForOutcome(ctx context.Context) bool {
 	select {
-	case ok := <-submitted.done:
+	case ok := <-s.done:
 		return ok
 	case <-ctx.Done():
 		return false

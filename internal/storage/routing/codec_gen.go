@@ -165,8 +165,8 @@ func (z *Operation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Kind.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Kind")
@@ -220,6 +220,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendUint64(o, z.Origin.Generation)
 	}
+	o = msgp.AppendDuration(o, z.MaxDelay)
 	return
 }
 
@@ -383,6 +384,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MaxDelay, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxDelay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -412,6 +421,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Origin.Kind.Msgsize() + z.Origin.Start.Msgsize() + msgp.Uint64Size
 	}
+	s += msgp.DurationSize
 	return
 }
 

@@ -1,6 +1,8 @@
 package routing
 
 import (
+	"time"
+
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -24,6 +26,8 @@ type Request struct {
 	CallerTime *WriteTime
 	// Origin is nil unless a Task sends the request (task_origin.go).
 	Origin *TaskOrigin
+	// MaxDelay is how long the leader may gather further commands for the entry of Operations (delay.go).
+	MaxDelay time.Duration
 }
 
 // Operation is one encoded command or query. Package fsm documents its fields, as those of Header.

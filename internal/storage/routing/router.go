@@ -126,7 +126,9 @@ func (r *Router) executeByShard(ctx context.Context, deadline time.Time, kind sh
 		callsByRoute[target] = append(callsByRoute[target], call)
 	}
 	var group errgroup.Group
-	group.SetLimit(maxParallelShards)
+	if GetMaxDelay(ctx) == 0 { // Otherwise each request may last that long without being work.
+		group.SetLimit(maxParallelShards)
+	}
 	for _, shardCalls := range callsByRoute {
 		group.Go(func() error {
 			for part := range batching.SplitBySize(shardCalls, MaxRequestBytes, (*Call).getSize) {
@@ -164,6 +166,10 @@ func (r *Router) sendAttempt(
 		Kind: target.descriptor.Kind, Shard: target.descriptor.ID, Operations: make([]Operation, len(calls)),
 		CallerTime: callerTime, Origin: getTaskOrigin(ctx),
 	}
+	maxDelay := GetMaxDelay(ctx)
+	if r.endpoint.Versions().IsActive(core.Version5) {
+		sent.MaxDelay = maxDelay
+	}
 	for index, call := range calls {
 		sent.Operations[index] = call.Operation
 	}
@@ -172,7 +178,7 @@ func (r *Router) sendAttempt(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	start := time.Now()
-	watchdog := time.AfterFunc(r.endpoint.Silence().GetSuspicionDelay(), func() {
+	watchdog := time.AfterFunc(maxDelay+r.endpoint.Silence().GetSuspicionDelay(), func() {
 		defer cancel()
 		r.waitForLeaderChange(ctx, min(AttemptTimeout, time.Until(deadline)), watchedLeader{target, leader})
 	})
@@ -195,7 +201,9 @@ func (r *Router) sendAttempt(
 		}
 		return calls, err
 	}
-	r.endpoint.Silence().RecordCallLatency(time.Since(start))
+	if maxDelay == 0 {
+		r.endpoint.Silence().RecordCallLatency(time.Since(start))
+	}
 	if received.Leader == 0 {
 		target.rotateLeader(leader)
 	} else {
