@@ -17,3 +17,6 @@ the size of the last response (`TestConnectionIsInUseWhileItsClientMayReadBuffer
 local cluster, and no value suits all balancers, so only the sample configuration sets one.
 
 **Test on processes.** `TestRollingRestartBehindALoadBalancerFailsNoRequest`.
+
+**Check with HAProxy.** Six nodes stopped zone by zone, with `--shutdown-delay 2s`, behind HAProxy and boto3, both without retries. Six of ten clients sent uploads
+that took over 30 s. One run each: e0dbde8 failed 5 of 18 long uploads. With the fix, none of 24 failed, nor did any of 17,868 small saves and reads. A zone's stop took 42 to 44 s.
