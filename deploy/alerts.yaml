@@ -29,7 +29,7 @@ groups:
           action: Search its log for "repair failed". Usual causes are full disks and too few hosts.
       - alert: DedupvolRedundancyReduced
         expr: >-
-          max by (job, code) (dedupvol_cluster_problems{code=~".*_degraded|.*_misplaced|node_unreachable"}) > 0
+          max by (job, code) (dedupvol_cluster_problems{code=~".*_degraded|.*_misplaced|.*_unreachable"}) > 0
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -57,5 +57,7 @@ func (n *Node) measureUsage() control.Usage {
 		MoveQueuedCount:        n.Blobs.CountQueuedMoves(),
 		BinaryVersion:          core.GetVersion(),
 		SecretIDs:              secretIDs,
+		HasConfinedContent: n.Endpoint.Versions().IsActive(core.Version5) &&
+			(n.Repairer.HasConfinedCodes() || n.Maintenance.AwaitsZoneSpace()),
 	}
 }

@@ -22,8 +22,8 @@ const (
 )
 
 // CheckReady returns nil if the node has joined, has recovered and takes writes, or else the reason.
-// Shards count only until the first success: one that fails later affects all nodes alike, and must
-// not take them all out of a load balancer.
+// After the first success, unavailable shards count only if they fail most requests: they affect all nodes
+// alike, and a few must not take them all out of a load balancer.
 func (n *Node) CheckReady(ctx context.Context) error {
 	if n.isDraining.Load() || n.Endpoint.Incarnations().IsSuperseded() {
 		return core.ErrStopped

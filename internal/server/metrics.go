@@ -117,6 +117,8 @@ func (w metricWriter) writeRedundancy(status *schema.Redundancy) {
 		"converged": int64(status.ConvergedToleratedHostFailures),
 		"expected":  int64(status.ExpectedToleratedHostFailures),
 	})
+	w.writeGauge("cluster_tolerated_zone_failures", "Zones that can be lost: 0 or 1.",
+		int64(status.ToleratedZoneFailures), nil)
 }
 
 func (w metricWriter) writeCounts(name, help, label string, counts map[string]int64) {

@@ -24,13 +24,16 @@ const (
 
 // diagnoseProblems lists the problems, the most urgent first.
 func (b *statusBuilder) diagnoseProblems() {
+	silentZones := b.diagnoseZones()
 	b.diagnoseShards()
 	b.diagnoseContent()
 	b.diagnosePlacement()
 	b.diagnoseLinks()
 	hosts := map[string]bool{}
 	for _, node := range b.Nodes {
-		b.diagnoseNode(&node)
+		if !slices.Contains(silentZones, node.Zone) {
+			b.diagnoseNode(&node)
+		}
 		if message := b.certificateErrors[node.ID]; message != "" {
 			b.addProblem("certificate_invalid", fmt.Sprintf("clients refuse host %s, because %s", node.Host, message),
 				"replace the files of `--tls-cert` and `--tls-key`, which needs no restart, or correct the clock there")

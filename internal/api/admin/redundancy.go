@@ -36,7 +36,8 @@ func (b *statusBuilder) addRedundancy(survey *control.Survey) {
 
 	shardTolerance := len(members)
 	for _, descriptor := range b.listConfigurations() {
-		shardTolerance = min(shardTolerance, b.countToleratedFailures(descriptor))
+		getHost := func(node *schema.Node) string { return node.Host }
+		shardTolerance = min(shardTolerance, b.countToleratedFailures(descriptor, getHost))
 	}
 	if len(b.leaderless) > 0 {
 		shardTolerance = 0
@@ -51,6 +52,7 @@ func (b *statusBuilder) addRedundancy(survey *control.Survey) {
 		SchemeLimitedByZones:           summary.IsLimitedByZones,
 		SchemeSurvivesZoneLoss:         summary.SurvivesZoneLoss,
 	}
+	b.addZoneTolerance(redundancy.NewTopology(members, 0), summary.Scheme, len(uncertainHosts) > 0)
 }
 
 // countCollocatedNodes returns how many blobs of one content may be on a host that has another one.
@@ -65,13 +67,13 @@ func (b *statusBuilder) countCollocatedNodes() (count int) {
 	return count
 }
 
-// countToleratedFailures returns the number of hosts that a shard can lose, and keep its quorum.
-func (b *statusBuilder) countToleratedFailures(descriptor shard.Descriptor) int {
-	var hosts []string
+// countToleratedFailures returns the number of failure domains that a shard can lose, and keep its quorum.
+func (b *statusBuilder) countToleratedFailures(descriptor shard.Descriptor, getDomain func(*schema.Node) string) int {
+	var domains []string
 	for _, voter := range b.selectConnected(b.listReadyVoters(descriptor)) {
-		hosts = append(hosts, b.nodes[voter].Host)
+		domains = append(domains, getDomain(b.nodes[voter]))
 	}
-	return max(redundancy.CountFatalFailures(hosts, descriptor.CountVoters()/2+1)-1, 0)
+	return max(redundancy.CountFatalFailures(domains, descriptor.CountVoters()/2+1)-1, 0)
 }
 
 // describeContent answers where the content with a SHA-256 is stored.

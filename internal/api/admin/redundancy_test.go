@@ -125,7 +125,7 @@ func TestNewContentGetsItsFinalScheme(t *testing.T) {
 		f.saveSamples()
 		time.Sleep(300 * time.Millisecond)
 		expected := schema.Redundancy{
-			EncodingQueuedCount: 2, Scheme: "rs(4,2)",
+			EncodingQueuedCount: 2, Scheme: "rs(4,2)", ZoneCount: 1,
 			ToleratedHostFailures: 2, ConvergedToleratedHostFailures: 2, ExpectedToleratedHostFailures: 2,
 		}
 		require.Equal(t, expected, f.fetchRedundancy())

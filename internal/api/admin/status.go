@@ -103,6 +103,7 @@ type statusBuilder struct {
 	damage             []string
 	hasDegradedContent bool
 	hasLostContent     bool
+	hasConfinedContent bool
 	// These name the hosts that report a condition.
 	misplacedHosts, failingRepairHosts, failingCleanupHosts []string
 	// certificateErrors holds control.Usage.CertificateError by node ID.
@@ -226,6 +227,7 @@ func (b *statusBuilder) addReplicaReport(node core.NodeID, replica control.Repli
 func (b *statusBuilder) addConditions(host string, usage *control.Usage) {
 	b.hasDegradedContent = b.hasDegradedContent || usage.HasDegradedContent
 	b.hasLostContent = b.hasLostContent || usage.HasLostContent
+	b.hasConfinedContent = b.hasConfinedContent || usage.HasConfinedContent
 	if usage.HasMisplacedContent {
 		b.misplacedHosts = append(b.misplacedHosts, host)
 	}

@@ -87,6 +87,9 @@ func (s *Service) HasMisplacedContent() bool {
 	return awaitsAudit || s.placement.hasFindings.Load() || s.placement.hasPendingFindings.Load()
 }
 
+// AwaitsZoneSpace reports whether a local blob must leave its zone, and is too large for the hosts of the others.
+func (s *Service) AwaitsZoneSpace() bool { return s.placement.awaitedBytes.Load() > 0 }
+
 // watchPlacement audits the placement when the node's recorded host or zone changes,
 // and when content that depends on one zone may have got a destination in another.
 func (s *Service) watchPlacement(ctx context.Context) {

@@ -26,6 +26,8 @@ type measurement struct {
 	downNodes []core.NodeID
 	// drainedNodes were draining, and had no blob of the shard.
 	drainedNodes []core.NodeID
+	// hasConfinedCode means that some content has a code that is too wide for the zones.
+	hasConfinedCode bool
 }
 
 func isDown(member core.Member) bool {
@@ -50,6 +52,16 @@ func (r *Repairer) GetHealth() redundancy.Health {
 		health.Merge(measured.Health)
 	}
 	return health
+}
+
+// HasConfinedCodes reports whether an index shard that this node leads has content whose code is too wide for the zones.
+func (r *Repairer) HasConfinedCodes() bool {
+	for _, value := range r.measurements.Range {
+		if value.(measurement).hasConfinedCode {
+			return true
+		}
+	}
+	return false
 }
 
 // watchHealth is the task that keeps an index shard's part of GetHealth current.
@@ -89,6 +101,9 @@ func measureShard(reader *fsm.Reader, topology *redundancy.Topology) measurement
 	})
 	for _, class := range index.ListClasses(reader) {
 		measured.AddContent(topology, class, class.Scheme.ParityCount)
+		if class.Scheme.IsCoded() && !topology.CanSpreadOverZones(class.Scheme) {
+			measured.hasConfinedCode = true
+		}
 		if !topology.IsFinal(class) {
 			measured.QueuedCount += index.CountEntries(reader, class)
 		}

@@ -150,6 +150,21 @@ func (t *Topology) spansZones(scheme core.Scheme) bool {
 	return t.HasSeveralZones() && t.hasZoneLimit(scheme)
 }
 
+// CanSpreadOverZones reports whether the hosts that have space can hold scheme so that it survives the loss of any zone.
+func (t *Topology) CanSpreadOverZones(scheme core.Scheme) bool {
+	blobCount := 0
+	for _, inZone := range t.destinations {
+		hosts := map[string]bool{}
+		for _, candidate := range inZone {
+			if hosts[candidate.host] = true; len(hosts) == scheme.ParityCount {
+				break
+			}
+		}
+		blobCount += len(hosts)
+	}
+	return t.spansZones(scheme) && blobCount >= scheme.CountBlobs()
+}
+
 // hasZoneLimit is spansZones if several zones have space.
 func (t *Topology) hasZoneLimit(scheme core.Scheme) bool {
 	return !scheme.IsCoded() || t.zoneHostCounts != nil

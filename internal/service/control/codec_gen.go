@@ -686,8 +686,8 @@ func (z SuspensionVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendInt64(o, z.ContentBytes)
 	o = msgp.AppendInt64(o, z.BlobCount)
 	o = msgp.AppendInt64(o, z.PendingCount)
@@ -731,6 +731,7 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Space")
 		return
 	}
+	o = msgp.AppendBool(o, z.HasConfinedContent)
 	return
 }
 
@@ -969,6 +970,14 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasConfinedContent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasConfinedContent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -991,7 +1000,7 @@ func (z *Usage) Msgsize() (s int) {
 	for za0002 := range z.SecretIDs {
 		s += msgp.StringPrefixSize + len(z.SecretIDs[za0002])
 	}
-	s += z.Space.Msgsize()
+	s += z.Space.Msgsize() + msgp.BoolSize
 	return
 }
 

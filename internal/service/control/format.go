@@ -229,6 +229,9 @@ type Usage struct {
 	// SecretIDs identifies the cluster secrets that the node accepts, the newest first.
 	SecretIDs []string
 	Space     core.Space
+	// HasConfinedContent means that some content depends on one zone, and that no move of a blob can end that.
+	// It is set from core.Version5.
+	HasConfinedContent bool
 }
 
 // ReplicaReport describes one shard replica.

@@ -12,72 +12,149 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// maxCountedMembers bounds the sample of members that a node without a control leader calls.
-const maxCountedMembers = 32
+// These bound the members, and the shards of each kind, whose nodes a node without a control leader calls.
+const (
+	maxCountedMembers = 32
+	maxCountedShards  = 12
+)
 
-// CheckMajority returns an error if the node has reached neither a control leader nor most hosts for
-// isolationTimeout. The other members may then be serving without it.
+var (
+	errFewHosts = fmt.Errorf("%w: the node reaches no control leader and fewer than half of the hosts",
+		core.ErrUnavailable)
+	errFewQuorums = fmt.Errorf("%w: most requests need a shard whose quorum does not answer", core.ErrUnavailable)
+)
+
+// outage is a series of failed checks, of which the last returned err.
+type outage struct {
+	start time.Time
+	err   error
+}
+
+// CheckMajority returns an error if for isolationTimeout the node has reached too few hosts, or too few shards, to serve
+// most requests. The other members may be serving without it.
 func (s *Service) CheckMajority() error {
-	if since := s.minoritySince.Load(); since != nil && !s.HasLeader() && time.Since(*since) > isolationTimeout {
-		return fmt.Errorf("%w: the node reaches no control leader and at most half of the hosts",
-			core.ErrUnavailable)
+	current := s.outage.Load()
+	switch {
+	case current == nil || time.Since(current.start) <= isolationTimeout:
+		return nil
+	case s.HasLeader():
+		return s.checkRecordedQuorums() // ends the outage without waiting for the next check
 	}
-	return nil
+	return current.err
 }
 
 func (s *Service) runMajorityChecks(ctx context.Context) {
 	for core.Sleep(ctx, peerTimeout) {
-		known, start := s.leader.Load(), time.Now()
-		if known.node == 0 && !s.reachesMostHosts(ctx) {
-			s.minoritySince.CompareAndSwap(nil, &start)
+		known, current := s.leader.Load(), outage{start: time.Now()}
+		_, membersChanged := s.mirror.ListMembers()
+		if known.node == 0 {
+			current.err = s.probeMajority(ctx)
+		} else {
+			current.err = s.checkRecordedQuorums()
+		}
+		if current.err != nil {
+			if previous := s.outage.Load(); previous != nil {
+				current.start = previous.start
+			}
+			s.outage.Store(&current)
 			continue
 		}
-		if s.minoritySince.Store(nil); known.node != 0 {
+		if s.outage.Store(nil); known.node != 0 {
 			select {
 			case <-known.replaced:
+			case <-membersChanged:
 			case <-ctx.Done():
 			}
 		}
 	}
 }
 
-// reachesMostHosts ignores the dead members. IDs are random, so the first are a fair sample.
-// Exactly half of the hosts suffice if they have the quorum of a namespace shard, and so can serve some paths.
-func (s *Service) reachesMostHosts(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
+// checkRecordedQuorums trusts the liveness in the mirror, which is current only with a control leader.
+func (s *Service) checkRecordedQuorums() error {
+	return checkQuorums(s.sampleShards(), func(node core.NodeID) bool {
+		member, isKnown := s.mirror.GetMember(node)
+		return !isKnown || member.Liveness == core.Alive && member.Role != core.Removed
+	})
+}
+
+// sampleShards returns evenly spaced shards of each kind that a request needs.
+func (s *Service) sampleShards() (samples [][]shard.Descriptor) {
+	for _, kind := range []shard.Kind{shard.Namespace, shard.Index} {
+		descriptors := s.mirror.shards.List(kind)
+		sample := make([]shard.Descriptor, min(len(descriptors), maxCountedShards))
+		for index := range sample {
+			sample[index] = descriptors[index*len(descriptors)/len(sample)]
+		}
+		samples = append(samples, sample)
+	}
+	return samples
+}
+
+// checkQuorums assumes that a request needs one random shard of each of samples.
+func checkQuorums(samples [][]shard.Descriptor, isReached func(core.NodeID) bool) error {
+	servedCount, totalCount := 1, 1
+	for _, sample := range samples {
+		quorumCount := 0
+		for _, descriptor := range sample {
+			if descriptor.HasQuorumWithout(slices.DeleteFunc(listNodes(descriptor), isReached)) {
+				quorumCount++
+			}
+		}
+		servedCount, totalCount = servedCount*quorumCount, totalCount*len(sample)
+	}
+	if 2*servedCount < totalCount {
+		return errFewQuorums
+	}
+	return nil
+}
+
+func listNodes(descriptors ...shard.Descriptor) (nodes []core.NodeID) {
+	for _, descriptor := range descriptors {
+		for _, replica := range descriptor.Replicas {
+			nodes = append(nodes, replica.Node)
+		}
+	}
+	return nodes
+}
+
+// probeMajority does not count the hosts of dead members. IDs are random, so the first members are a fair sample.
+func (s *Service) probeMajority(ctx context.Context) error {
 	members := slices.DeleteFunc(slices.Clone(s.listPresentMembers()), func(member core.Member) bool {
 		return member.Liveness == core.Dead
 	})
 	members = members[:min(len(members), maxCountedMembers)]
-	var reached sync.Map
-	var calls sync.WaitGroup
+	samples := s.sampleShards()
+	nodes := listNodes(slices.Concat(samples...)...)
 	for _, member := range members {
-		calls.Go(func() {
-			if _, err := identifyMethod.Call(ctx, s.endpoint, member.ID, &codec.Empty{}); err == nil {
-				reached.Store(member.ID, nil)
-			}
-		})
+		nodes = append(nodes, member.ID)
 	}
-	calls.Wait()
-	isReached := func(id core.NodeID) bool {
-		_, exists := reached.Load(id)
-		return exists
-	}
+	isReached := s.probeNodes(ctx, nodes)
 	hostCount := core.CountHosts(slices.Values(members), len(members), func(core.Member) bool { return true })
 	reachedCount := core.CountHosts(slices.Values(members), len(members), func(member core.Member) bool {
 		return isReached(member.ID)
 	})
-	if 2*reachedCount != hostCount {
-		return 2*reachedCount > hostCount
+	if 2*reachedCount < hostCount {
+		return errFewHosts
 	}
-	return slices.ContainsFunc(s.mirror.shards.List(shard.Namespace), func(descriptor shard.Descriptor) bool {
-		var silent []core.NodeID
-		for _, replica := range descriptor.Replicas {
-			if !isReached(replica.Node) {
-				silent = append(silent, replica.Node)
+	return checkQuorums(samples, isReached)
+}
+
+// probeNodes calls each of nodes once, and returns a function that reports whether one has answered.
+func (s *Service) probeNodes(ctx context.Context, nodes []core.NodeID) func(core.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	var reached sync.Map
+	var calls sync.WaitGroup
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
+		calls.Go(func() {
+			if _, err := identifyMethod.Call(ctx, s.endpoint, node, &codec.Empty{}); err == nil {
+				reached.Store(node, nil)
 			}
-		}
-		return descriptor.HasQuorumWithout(silent)
-	})
+		})
+	}
+	calls.Wait()
+	return func(node core.NodeID) bool {
+		_, exists := reached.Load(node)
+		return exists
+	}
 }

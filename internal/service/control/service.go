@@ -88,8 +88,8 @@ type Service struct {
 	lastCallerAddress atomic.Pointer[string]
 	// newerCallerAddress is the same for peers with newer records, so that empty nodes cannot displace it.
 	newerCallerAddress atomic.Pointer[string]
-	// minoritySince is nil unless the node reaches too few hosts (minority.go).
-	minoritySince atomic.Pointer[time.Time]
+	// outage is nil unless the node reaches too few hosts or shards (minority.go).
+	outage atomic.Pointer[outage]
 	// detector is set while this node leads the control shard.
 	detector atomic.Pointer[detector]
 

@@ -11,6 +11,11 @@ type Redundancy struct {
 	ToleratedHostFailures          int `json:"tolerated_host_failures"`
 	ConvergedToleratedHostFailures int `json:"converged_tolerated_host_failures"`
 	ExpectedToleratedHostFailures  int `json:"expected_tolerated_host_failures"`
+	// ToleratedZoneFailures is 1 if all content and the quorums of all shards survive the loss of any zone now, and
+	// otherwise 0. With several zones, ZoneAction then says what to do.
+	ToleratedZoneFailures int    `json:"tolerated_zone_failures"`
+	ZoneCount             int    `json:"zone_count"`
+	ZoneAction            string `json:"zone_action,omitempty"`
 	// Scheme is the one that large content gets, such as "replicas(2)" or "rs(16,4)".
 	Scheme                 string `json:"scheme"`
 	SchemeLimitedByZones   bool   `json:"scheme_limited_by_zones"`

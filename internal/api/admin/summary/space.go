@@ -13,43 +13,57 @@ import (
 // unknownValue replaces a difference of totals of which one may be partial.
 const unknownValue = "unknown"
 
-// unreported counts the nodes or the shards whose share a total may lack.
+// unreported counts the nodes or the shards whose share of a total is missing or out of date.
 type unreported struct {
 	count int
 	noun  string
+	// prefix precedes such a total, and cause precedes the count in its note.
+	prefix, cause string
 }
 
-// countUnreported returns the nodes that do not answer, and the shards that have no other voter.
-func countUnreported(status *schema.Status) (nodes, shards unreported) {
+// countUnreported returns the nodes that do not answer, the shards that have no other voter, and those without a quorum.
+func countUnreported(status *schema.Status) (nodes, shards, stalled unreported) {
 	isAlive := map[string]bool{}
 	for _, node := range status.Nodes {
 		if node.Liveness == "alive" {
 			isAlive[node.ID] = true
 		}
 	}
-	nodes, shards = unreported{len(status.Nodes) - len(isAlive), "node"}, unreported{0, "shard"}
+	nodes = unreported{len(status.Nodes) - len(isAlive), "node", "≥ ", "no report from "}
+	shards, stalled = unreported{0, "shard", "≥ ", "no report from "}, unreported{0, "shard", "≈ ", "no quorum in "}
 	for _, shard := range status.Shards {
-		if !slices.ContainsFunc(shard.Voters, func(id string) bool { return isAlive[id] }) {
+		liveCount := len(slices.DeleteFunc(slices.Clone(shard.Voters), func(id string) bool { return !isAlive[id] }))
+		switch {
+		case shard.Kind == "control":
+		case liveCount == 0:
 			shards.count++
+		case 2*liveCount <= len(shard.Voters):
+			stalled.count++
 		}
 	}
-	return nodes, shards
+	return nodes, shards, stalled
 }
 
-// markPartial turns the value of figure into a lower bound if any report is missing.
+// markPartial marks the value of figure as inexact if any report is missing.
 func (u unreported) markPartial(figure schema.Figure) schema.Figure {
 	if u.count == 0 {
 		return figure
 	}
 	if figure.Value != unknownValue {
-		figure.Value = "≥ " + figure.Value
+		figure.Value = u.prefix + figure.Value
 	}
-	figure.Note = "no report from " + english.Plural(u.count, u.noun, "")
+	figure.Note = u.cause + english.Plural(u.count, u.noun, "")
 	return figure
 }
 
 func listSpaceFigures(status *schema.Status) []schema.Figure {
-	nodes, shards := countUnreported(status)
+	nodes, shards, stalled := countUnreported(status)
+	hasAllShards, distinct, deleted := shards.count == 0, shards, shards
+	if hasAllShards {
+		// A voter without a quorum may be behind, releases to or from its shard wait, and nobody measures what is reclaimable.
+		shards, distinct, deleted = stalled, stalled, stalled
+		distinct.prefix, deleted.prefix = "≤ ", "≥ "
+	}
 	// Content that no path names stays in DistinctBytes, and ReclaimableBytes covers only a part of it: not
 	// unfinished uploads or the last 2 s of deletes. Files and the trash cannot have more distinct than logical bytes.
 	retainedBytes, retainedName := status.LogicalBytes+status.TrashBytes, "logical"
@@ -57,7 +71,7 @@ func listSpaceFigures(status *schema.Status) []schema.Figure {
 		retainedName = "logical and trashed"
 	}
 	distinctBytes, deletedNote := status.DistinctBytes-status.ReclaimableBytes, "not yet reclaimed"
-	if distinctBytes > retainedBytes && shards.count == 0 {
+	if distinctBytes > retainedBytes && hasAllShards {
 		distinctBytes, deletedNote = retainedBytes, "not yet reclaimed, in the trash or in unfinished uploads"
 	}
 	physicalNote := "redundancy included"
@@ -80,8 +94,8 @@ func listSpaceFigures(status *schema.Status) []schema.Figure {
 			Note: humanize.Comma(status.ContentCount) + " contents, deleted included",
 		}),
 		shards.markPartial(describeSize("logical", "Logical", status.LogicalBytes, "")),
-		shards.markPartial(describeSize("distinct", "Distinct", distinctBytes, "")),
-		shards.markPartial(describeSize("deleted", "Deleted", status.DistinctBytes-distinctBytes, deletedNote)),
+		distinct.markPartial(describeSize("distinct", "Distinct", distinctBytes, "")),
+		deleted.markPartial(describeSize("deleted", "Deleted", status.DistinctBytes-distinctBytes, deletedNote)),
 		nodes.markPartial(describeSize("uncompressed", "Uncompressed", status.UncompressedBytes,
 			"redundancy included")),
 		nodes.markPartial(describeSize("physical", "Physical", status.PhysicalBytes, physicalNote)),

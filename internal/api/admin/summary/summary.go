@@ -17,8 +17,9 @@ import (
 
 // ListFigures returns the figures of status in display order. It ignores status.Summary.
 func ListFigures(status *schema.Status) []schema.Figure {
-	return append(slices.Concat(listSpaceFigures(status), listRetentionFigures(status.InactiveRules)),
-		describeTolerance(&status.Redundancy), describeScheme(&status.Redundancy),
+	figures := slices.Concat(listSpaceFigures(status), listRetentionFigures(status.InactiveRules),
+		[]schema.Figure{describeTolerance(&status.Redundancy)}, listZoneFigures(&status.Redundancy))
+	return append(figures, describeScheme(&status.Redundancy),
 		schema.Figure{
 			Name: "encoding", Label: "Encoding", Value: formatQueue(status.EncodingQueuedCount),
 			Note: "for the final scheme or disk",

@@ -53,6 +53,16 @@ func TestFigures(t *testing.T) {
 			"Distinct": "30 B|",
 			"Deleted":  "170 B|not yet reclaimed, in the trash or in unfinished uploads",
 		}},
+		"shard without a quorum": {func(s *schema.Status) {
+			s.Nodes[0].Liveness = "suspect"
+		}, map[string]string{
+			"Logical":                "≈ 800 B|no quorum in 1 shard",
+			"Distinct":               "≤ 200 B|no quorum in 1 shard",
+			"Saved by deduplication": "unknown|no quorum in 1 shard",
+		}},
+		"two zones": {func(s *schema.Status) { s.ZoneCount, s.ZoneAction = 2, "add a third" }, map[string]string{
+			"Zone tolerance": "0 zone failures|add a third",
+		}},
 		"unreachable node": {func(s *schema.Status) {
 			s.Nodes[1] = schema.Node{ID: "b", Liveness: "suspect"}
 			s.LogicalBytes, s.ToleratedHostFailures, s.ConvergedToleratedHostFailures = 30, 0, 0
