@@ -25,6 +25,9 @@ func (n *Node) listLeaderTasks() []multiraft.Task {
 func (n *Node) measureUsage() control.Usage {
 	usage, repairs := n.Blobs.GetUsage(), &n.Repairer.Progress
 	dataCapacityBytes, dataFreeBytes := n.Blobs.GetDataSpace()
+	if n.config.MeasureCPUTime != nil {
+		n.Control.CPU.RecordCPUTime(n.config.MeasureCPUTime())
+	}
 	var secretIDs []string
 	if n.config.ListSecretIDs != nil {
 		secretIDs = n.config.ListSecretIDs()

@@ -35,6 +35,8 @@ type Config struct {
 	ListSecretIDs func() []string
 	// MeasureSchedulingDelay is that of health.Config. It is nil under a simulated clock.
 	MeasureSchedulingDelay func() time.Duration
+	// MeasureCPUTime returns the total of the process. It is nil under a simulated clock.
+	MeasureCPUTime func() time.Duration
 	// NewFrontEndTask, if not nil, returns work of the layers above that starts on the leader of every shard.
 	NewFrontEndTask func(*Node) multiraft.Task
 

@@ -68,6 +68,7 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 		Admin:       administration,
 		StatusPage:  statuspage.NewHandler(local.Volume, local.Mirror),
 		Traffic:     &local.Control.Traffic,
+		Load:        &local.Control.Requests,
 		CheckReady:  local.CheckReady,
 		IsSlow:      local.Health.IsSlow,
 		Limits:      gateway.Limits{MaxRequests: config.MaxRequests, MaxConnections: config.MaxConnections},

@@ -268,6 +268,23 @@ testPage("1,000 nodes and 5,000 shards stay navigable", async (page) => {
   await waitForText(page, "37 more of this kind");
 });
 
+testPage("the overview leads to the hottest host", async (page) => {
+  await saveFile("hot", "x");
+  const status = await sendRequest("/v1/status");
+  const [node, shard] = [status.nodes[2], status.shards[1]];
+  node.load.awaited_fraction = 0.47;
+  Object.assign(shard, { start: MARKUP, load: { writes: { per_second: 2700, p99_seconds: 0.5 } } });
+  const slowWrites = { per_second: 12, mean_seconds: 0.2, steps: [{ name: "link", mean_seconds: 0.15 }] };
+  Object.assign(status.load, { hottest_nodes: [node.id], hottest_shards: [shard.id], slow_writes: slowWrites });
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await signIn(page);
+  await waitForText(page, "12 per second, with a mean of 200 ms");
+  await page.getByRole("row", { name: `namespace ${MARKUP}` }).getByText("2,700").waitFor();
+  await page.getByRole("row", { name: `${node.host} 47%` }).getByRole("link").click();
+  await waitForText(page, "1–1 of 1");
+  await page.getByRole("row", { name: node.id }).getByText("47%").waitFor();
+});
+
 testPage("usage shows the trash and exact percentages, as du does", async (page) => {
   runCommand("protect", "set", "--trash", "1d", "protected/");
   runCommand("quota", "set", "protected/", "100B");

@@ -153,6 +153,7 @@ func (b *statusBuilder) completeStatus(survey *control.Survey, probes leaderProb
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Address, b.Address))
 	})
 	b.addRedundancy(survey)
+	addLoad(&b.Status, survey)
 	b.addDamage()
 	b.diagnoseProblems()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/platform/load"
 	"github.com/wutong-build/dedupvol/internal/platform/traffic"
 )
 
@@ -38,8 +39,9 @@ type Config struct {
 	Limits Limits
 	// Registry receives the request metrics and is served at /-/metrics.
 	Registry *prometheus.Registry
-	// Traffic, if not nil, counts the requests for files and images.
+	// Traffic and Load measure the requests for files and images. Either both or neither are nil.
 	Traffic *traffic.Meter
+	Load    *load.RequestMeter
 	// Logger gets the failed requests, and those that take SlowRequest or, if that is zero, DefaultSlowRequest.
 	Logger      *slog.Logger
 	SlowRequest time.Duration
@@ -150,10 +152,14 @@ func isUnder(path, route string) bool {
 func (g *gateway) observeTraffic(frontEnd string, record *recorder, duration time.Duration) {
 	if g.Traffic != nil && (frontEnd == "native" || frontEnd == "s3" || frontEnd == "oci") {
 		method, path := record.request.Method, record.request.URL.Path
-		g.Traffic.ObserveRequest(traffic.Request{
+		request := traffic.Request{
 			IsRead:    method == http.MethodGet || method == http.MethodHead || path == wire.PackedReadRoute,
 			IsError:   record.status >= http.StatusInternalServerError || record.status == http.StatusTooManyRequests,
 			ByteCount: record.body.byteCount.Load() + record.sentBytes, Latency: duration,
+		}
+		g.Traffic.ObserveRequest(request)
+		g.Load.RecordRequest(load.Request{
+			IsRead: request.IsRead, Start: record.start, ByteCount: request.ByteCount, Trace: record.trace,
 		})
 	}
 }

@@ -37,6 +37,7 @@ func printStatus(w io.Writer, status *schema.Status) {
 		}
 		fmt.Fprintln(w)
 	}
+	printLoad(w, status)
 	for _, problem := range status.Problems {
 		fmt.Fprintf(w, "\nProblem\t%s\nAction\t%s\n", problem.Message, problem.Action)
 	}

@@ -213,6 +213,13 @@ func (t *Trace) AddSaves(fileCount, byteCount int64) {
 	}
 }
 
+// GetSavedBytes returns the bytes that AddSaves has recorded.
+func (t *Trace) GetSavedBytes() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.summary.SavedBytes
+}
+
 // VisitTimings passes each Timing to visit, in the order of first use. visit must not use t.
 func (t *Trace) VisitTimings(visit func(Timing)) Summary {
 	now := time.Since(t.start)

@@ -43,6 +43,15 @@ func getBucket(latency time.Duration) int {
 	return min(int(bucketsPerOctave*math.Log2(ratio)), bucketCount-1)
 }
 
+// AddLatency counts count requests that took latency.
+func (r *Requests) AddLatency(latency time.Duration, count int64) {
+	r.Count += count
+	r.LatencyCounts[getBucket(latency)] += count
+}
+
+// AddRequests includes other.
+func (r *Requests) AddRequests(other *Requests) { r.addIncrease(&Requests{}, other) }
+
 // EstimateLatency interpolates a quantile between 0 and 1. It returns zero for no requests.
 func (r *Requests) EstimateLatency(quantile float64) time.Duration {
 	rank := quantile * float64(r.Count)

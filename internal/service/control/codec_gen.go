@@ -6,6 +6,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/load"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -367,8 +368,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -400,6 +401,15 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.UnreachableNodes[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "UnreachableNodes", za0002)
+			return
+		}
+	}
+	if z.Load == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Load.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Load")
 			return
 		}
 	}
@@ -505,6 +515,25 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Load = nil
+		} else {
+			if z.Load == nil {
+				z.Load = new(load.Node)
+			}
+			bts, err = z.Load.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Load")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -526,6 +555,11 @@ func (z *Report) Msgsize() (s int) {
 	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0002 := range z.UnreachableNodes {
 		s += z.UnreachableNodes[za0002].Msgsize()
+	}
+	if z.Load == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Load.Msgsize()
 	}
 	return
 }

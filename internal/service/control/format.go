@@ -6,6 +6,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/load"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/platform/traffic"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
@@ -188,6 +189,8 @@ type Report struct {
 	Version uint64
 	// UnreachableNodes lists the live nodes that share a shard with this one, and do not answer it.
 	UnreachableNodes []core.NodeID
+	// Load is set from core.Version5, and never in a heartbeat.
+	Load *load.Node
 }
 
 // Usage holds the totals of a node's blob store, and of the repairs that the node directs.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/load"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/platform/traffic"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
@@ -70,6 +71,12 @@ type Config struct {
 type Service struct {
 	// Traffic is where the front ends count their requests.
 	Traffic traffic.Meter
+	// Requests is where they record the time of each.
+	Requests load.RequestMeter
+	// CPU is where Config.DescribeNode may record the CPU time of the process.
+	CPU load.CPUMeter
+	// replicas is set by Run.
+	replicas *multiraft.Store
 
 	config            Config
 	mirror            *Mirror
@@ -130,11 +137,12 @@ func NewService(config Config) *Service {
 
 // Run joins the cluster and syncs the mirror until ctx ends. Config.DescribeNode is not called before.
 func (s *Service) Run(ctx context.Context, replicas *multiraft.Store) {
+	s.replicas = replicas
 	reportMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Report, error) {
 		if err := s.checkDisk(); err != nil {
 			return nil, err
 		}
-		return s.buildReport(), nil
+		return s.buildSurveyReport(), nil
 	})
 	subtreeMethod.Handle(s.endpoint, s.serveSubtree)
 	var loops sync.WaitGroup

@@ -54,6 +54,16 @@ func (s *Service) buildReport() *Report {
 	return report
 }
 
+// buildSurveyReport adds the load to buildReport. Heartbeats omit it, so it is sent only when somebody asks.
+func (s *Service) buildSurveyReport() *Report {
+	report := s.buildReport()
+	if s.endpoint.Versions().IsActive(core.Version5) {
+		report.Load = new(s.Requests.DescribeRequests())
+		report.Load.CPUCores, report.Load.Shards = s.CPU.GetCores(), s.replicas.ListLoads()
+	}
+	return report
+}
+
 // buildVersionedReport repeats the previous report unless something has changed. The free space of
 // a shared file system always does, so its small changes do not count.
 func (s *Service) buildVersionedReport() *Report {
@@ -139,7 +149,7 @@ func (s *Service) serveSubtree(ctx context.Context, request *subtreeRequest) (*S
 	if err := s.checkDisk(); err != nil {
 		return nil, err
 	}
-	return &Survey{Reports: append(s.pollSubtrees(ctx, request.Timeout, 0), *s.buildReport())}, nil
+	return &Survey{Reports: append(s.pollSubtrees(ctx, request.Timeout, 0), *s.buildSurveyReport())}, nil
 }
 
 // pollMembers calls directly only the members that the heartbeat tree does not reach.

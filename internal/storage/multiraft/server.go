@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
@@ -64,10 +65,12 @@ func (r *replica) executeOperations(ctx context.Context, received *routing.Reque
 	r.recordLoad(operations)
 	switch registered := &r.machine.Handlers[first.Code]; {
 	case registered.Query != nil:
+		arrivedAt := time.Now()
+		defer r.load.reads.RecordSince(arrivedAt, len(operations))
 		// A new leader may not have applied what its predecessor acknowledged.
 		current := r.view.Load()
 		needsBarrier := !registered.IsStale || current.state.Applied.Term != current.term
-		if needsBarrier && !hasWitnesses && !r.runSubmission(ctx, &submission{}) {
+		if needsBarrier && !hasWitnesses && !r.runSubmission(ctx, &submission{arrivedAt: arrivedAt}) {
 			return nil, nil
 		}
 		return r.runQueries(ctx, registered, operations), nil
@@ -83,6 +86,10 @@ func (r *replica) executeOperations(ctx context.Context, received *routing.Reque
 
 // executeCommands reports whether submitted has its results.
 func (r *replica) executeCommands(ctx context.Context, submitted *submission) bool {
+	if submitted.maxDelay == 0 {
+		submitted.arrivedAt = time.Now()
+		defer r.load.writes.RecordSince(submitted.arrivedAt, len(submitted.operations))
+	}
 	if r.machine.Handlers[submitted.operations[0].Code].WaitsForOutbox {
 		r.backlog.waitForCapacity(ctx, r.store.config.MaxOutboxRows)
 	}

@@ -32,6 +32,8 @@ type submission struct {
 	awaited *awaitedCommands
 	// maxDelay is routing.Request.MaxDelay.
 	maxDelay time.Duration
+	// arrivedAt is the start of the queueing delay, or zero if that is not measured.
+	arrivedAt time.Time
 }
 
 // readRound is one ReadIndex request and the barriers that were queued before it.
@@ -105,6 +107,7 @@ func (r *replica) acceptSubmissions(submissions []*submission) {
 	batchBytes, isReplicated := 0, len(submissions) > 0 && r.isReplicated()
 	for _, submitted := range submissions {
 		r.trackSubmission(submitted)
+		r.recordQueueing(submitted)
 		switch {
 		case len(submitted.operations) == 0:
 			r.leadership.queuedReads = append(r.leadership.queuedReads, submitted)

@@ -35,6 +35,8 @@ type Status struct {
 	Shards           []Shard   `json:"shards"`
 	// InactiveRules has the retention rules that are paused, or await the end of an upgrade. They are no Problem.
 	InactiveRules []Rule `json:"inactive_rules,omitempty"`
+	// Load is absent until an upgrade from version 4 is finalized.
+	Load *Load `json:"load,omitempty"`
 	// Summary has the figures that `dedupvol status` and the status page display.
 	Summary []Figure `json:"summary"`
 }
@@ -62,16 +64,17 @@ type Node struct {
 	// IsSlow means that the node leads no shard and gets no new data, because of a slow disk or network.
 	IsSlow bool `json:"slow,omitempty"`
 	// Role is "active", "draining" or, during its removal, "retiring".
-	Role             string `json:"role"`
-	PhysicalBytes    int64  `json:"physical_bytes"`
-	CapacityBytes    int64  `json:"capacity_bytes"`
-	FreeBytes        int64  `json:"free_bytes"`
-	BlobCount        int64  `json:"blob_count"`
-	PendingBlobCount int64  `json:"pending_blob_count"`
-	CorruptBlobCount int64  `json:"corrupt_blob_count"`
-	ReplicaCount     int    `json:"replica_count"`
-	LeaderCount      int    `json:"leader_count"`
-	Disks            []Disk `json:"disks,omitempty"`
+	Role             string   `json:"role"`
+	PhysicalBytes    int64    `json:"physical_bytes"`
+	CapacityBytes    int64    `json:"capacity_bytes"`
+	FreeBytes        int64    `json:"free_bytes"`
+	BlobCount        int64    `json:"blob_count"`
+	PendingBlobCount int64    `json:"pending_blob_count"`
+	CorruptBlobCount int64    `json:"corrupt_blob_count"`
+	ReplicaCount     int      `json:"replica_count"`
+	LeaderCount      int      `json:"leader_count"`
+	Disks            []Disk   `json:"disks,omitempty"`
+	Load             NodeLoad `json:"load,omitzero"`
 }
 
 // Shard describes one shard. Its members are node IDs.
@@ -79,11 +82,12 @@ type Shard struct {
 	ID   string `json:"id"`
 	Kind string `json:"kind"`
 	// Start is the first path of a namespace shard, or the first fingerprint of an index shard.
-	Start    string   `json:"start"`
-	Leader   string   `json:"leader"`
-	Voters   []string `json:"voters"`
-	Learners []string `json:"learners,omitempty"`
-	RowCount int64    `json:"row_count"`
+	Start    string    `json:"start"`
+	Leader   string    `json:"leader"`
+	Voters   []string  `json:"voters"`
+	Learners []string  `json:"learners,omitempty"`
+	RowCount int64     `json:"row_count"`
+	Load     ShardLoad `json:"load,omitzero"`
 }
 
 // NodeList is the response to GET /v1/nodes.

@@ -4,12 +4,18 @@
  * @typedef {{code: string, message: string, action: string}} Problem
  * @typedef {{id: string, host: string, zone: string, address: string, liveness: string, slow?: boolean, role: string, version: string,
  *   physical_bytes: number, capacity_bytes: number, free_bytes: number, blob_count: number,
- *   corrupt_blob_count: number, replica_count: number, leader_count: number, disks?: {state: string}[]}} Member
+ *   corrupt_blob_count: number, replica_count: number, leader_count: number, disks?: {state: string}[], load?: NodeLoad}} Member
  * @typedef {{id: string, kind: string, start: string, leader: string, voters: string[],
- *   learners?: string[], row_count: number}} Shard
+ *   learners?: string[], row_count: number, load?: {reads?: Latency, writes?: Latency, queueing?: Latency}}} Shard
+ * @typedef {{per_second: number, p99_seconds: number}} Latency
+ * @typedef {{awaited_fraction: number, cpu_cores: number, requests: Latency, operations_per_second: number,
+ *   queueing_p99_seconds: number}} NodeLoad
+ * @typedef {{per_second: number, mean_seconds: number, steps: {name: string, mean_seconds: number}[]}} SlowRequests
+ * @typedef {{slow_seconds: number, slow_reads: SlowRequests, slow_writes: SlowRequests,
+ *   hottest_nodes: string[], hottest_shards: string[]}} Load
  * @typedef {{name: string, label: string, value: string, note?: string, bytes?: number, warning?: boolean}} Figure
  * @typedef {{healthy: boolean, cluster_id: string, repair_queued_count: number, repair_copied_bytes: number,
- *   summary: Figure[], problems: Problem[], nodes: Member[], shards: Shard[]}} Status
+ *   summary: Figure[], problems: Problem[], nodes: Member[], shards: Shard[], load?: Load}} Status
  * @typedef {{requests_per_second: number, errors_per_second: number, bytes_per_second: number,
  *   p50_seconds?: number, p99_seconds?: number}} Rates
  * @typedef {{reads: Rates, writes: Rates}} Period

@@ -1,7 +1,8 @@
 // The views of nodes and shards.
 
-import { createBadge, createBar, createElement } from "./dom.js";
+import { createBadge, createBar, createElement, formatLocation } from "./dom.js";
 import { formatBytes, formatPercent } from "./format.js";
+import { NODE_LOAD_COLUMNS, SHARD_LOAD_COLUMNS } from "./load.js";
 import { createPagedTable } from "./table.js";
 
 /** @import {Member, Shard} from "./api.js" */
@@ -33,6 +34,19 @@ function createDiskUsage(node) {
 const requireReport = (column) =>
   ({ ...column, render: (node) => (node.liveness === "alive" ? column.render?.(node) : createElement("span", "muted", "unknown")) });
 
+/**
+ * Shows loadColumns instead of columns if the parameter columns is "load".
+ * @template Row @param {string} view @param {URLSearchParams} parameters
+ * @param {Column<Row>[]} columns @param {Column<Row>[]} loadColumns @param {string} loadSort
+ */
+function createSwitchedTable(view, parameters, columns, loadColumns, loadSort) {
+  const showsLoad = parameters.get("columns") === "load";
+  const table = showsLoad ? createPagedTable(loadColumns, parameters, loadSort) : createPagedTable(columns, parameters);
+  const href = formatLocation(view, showsLoad ? {} : { columns: "load" });
+  table.element.querySelector("input")?.after(createElement("a", { href }, showsLoad ? "Show details" : "Show load"));
+  return table;
+}
+
 /** @param {URLSearchParams} parameters @returns {View} */
 export function createNodeView(parameters) {
   /** @type {Column<Member>[]} */
@@ -50,7 +64,7 @@ export function createNodeView(parameters) {
     { title: "Shards", className: "number", getValue: (node) => node.replica_count },
     { title: "Leads", className: "number", getValue: (node) => node.leader_count },
   ];
-  const table = createPagedTable(columns, parameters);
+  const table = createSwitchedTable("nodes", parameters, columns, [...columns.slice(0, 4), ...NODE_LOAD_COLUMNS], "-Awaited by");
   return { element: table.element, update: (status) => table.setRows(status.nodes) };
 }
 
@@ -78,7 +92,7 @@ export function createShardView(parameters) {
     { title: "Voters", getValue: (shard) => shard.voters.map(getHost).sort().join(", ") },
     { title: "Rows", className: "number", getValue: (shard) => shard.row_count },
   ];
-  const table = createPagedTable(columns, parameters);
+  const table = createSwitchedTable("shards", parameters, columns, [...columns.slice(0, 5), ...SHARD_LOAD_COLUMNS], "-Writes/s");
   return {
     element: table.element,
     update(status) {

@@ -2,6 +2,7 @@ import { fetchTraffic } from "./api.js";
 import { getNodeState } from "./cluster.js";
 import { createBadge, createBar, createCard, createElement, createNote, formatLocation, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatNumber } from "./format.js";
+import { createLoadCards } from "./load.js";
 import { createPlot, fitLinearAxis, fitLogarithmicAxis } from "./plot.js";
 
 /** @import {Figure, Problem, Status} from "./api.js" */
@@ -108,12 +109,13 @@ const createPlots = () => [
 
 /** @returns {View} */
 export function createOverview() {
-  const [summary, plotRow, details] = ["rows", "columns", "columns"].map((className) => createElement("div", className));
+  const [summary, plotRow, load, details] = ["rows", "columns", "rows", "columns"].map((className) => createElement("div", className));
   const plots = createPlots();
   return {
-    element: createElement("div", "rows", summary, plotRow, details),
+    element: createElement("div", "rows", summary, plotRow, load, details),
     async update(status) {
       updateChildren(summary, createHealthCard(status), createFigureCards(status));
+      updateChildren(load, ...createLoadCards(status));
       updateChildren(details, createSpaceCard(status), createNodeCard(status));
       try {
         const traffic = await fetchTraffic();
