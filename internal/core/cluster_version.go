@@ -35,26 +35,29 @@ func (v ClusterVersion) Require(required ClusterVersion, feature string) error {
 // VersionGate holds a node's active version, which only rises. Nothing of a later version may be stored or sent.
 // It is safe for concurrent use.
 type VersionGate struct {
-	active atomic.Uint32
-	store  func(ClusterVersion) error
+	active, prepared atomic.Uint32
+	store            func(active, prepared ClusterVersion) error
 	// raiseLock is a channel, because store waits for the disk and a mutex would stall a simulated clock.
 	raiseLock chan struct{}
 	// activations has a channel for each version, which is closed once that version is active.
 	activations [MaxVersion + 1]chan struct{}
 }
 
-// NewVersionGate returns a gate at version active. store, if not nil, makes a version durable before it is active.
-func NewVersionGate(active ClusterVersion, store func(ClusterVersion) error) *VersionGate {
+// NewVersionGate returns a gate at version active. store, if not nil, makes each change durable first.
+func NewVersionGate(active ClusterVersion, store func(active, prepared ClusterVersion) error) *VersionGate {
 	gate := &VersionGate{store: store, raiseLock: make(chan struct{}, 1)}
 	for version := range gate.activations {
 		gate.activations[version] = make(chan struct{})
 	}
-	gate.activate(active)
+	gate.publish(active, active)
 	return gate
 }
 
 // GetActive returns the active version.
 func (g *VersionGate) GetActive() ClusterVersion { return ClusterVersion(g.active.Load()) }
+
+// GetPrepared returns the lowest version that a binary must support to run this node. It is at least GetActive.
+func (g *VersionGate) GetPrepared() ClusterVersion { return ClusterVersion(g.prepared.Load()) }
 
 // IsActive reports whether the active version is version or a later one. A true result stays true.
 func (g *VersionGate) IsActive(version ClusterVersion) bool { return g.GetActive() >= version }
@@ -74,32 +77,40 @@ func (g *VersionGate) WaitUntilActive(ctx context.Context, version ClusterVersio
 	}
 }
 
-// Raise stores version and makes it active, unless IsActive(version).
-func (g *VersionGate) Raise(version ClusterVersion) error {
-	if g.IsActive(version) {
+// Prepare ends the possibility of a rollback to a binary that lacks version. It activates nothing.
+func (g *VersionGate) Prepare(version ClusterVersion) error { return g.raiseVersions(0, version) }
+
+// Raise makes version active, unless IsActive(version).
+func (g *VersionGate) Raise(version ClusterVersion) error { return g.raiseVersions(version, version) }
+
+func (g *VersionGate) raiseVersions(active, prepared ClusterVersion) error {
+	isRaised := func() bool { return g.IsActive(active) && g.GetPrepared() >= prepared }
+	if isRaised() {
 		return nil
 	}
-	if version > MaxVersion {
-		return fmt.Errorf("%w: the cluster has version %d, and this binary supports only versions %d to %d",
-			ErrUnavailable, version, MinVersion, MaxVersion)
+	if prepared > MaxVersion {
+		return fmt.Errorf("%w: this binary supports only cluster versions %d to %d, and not %d",
+			ErrUnavailable, MinVersion, MaxVersion, prepared)
 	}
 	g.raiseLock <- struct{}{}
 	defer func() { <-g.raiseLock }()
-	if g.IsActive(version) {
+	if isRaised() {
 		return nil
 	}
+	active, prepared = max(active, g.GetActive()), max(prepared, g.GetPrepared())
 	if g.store != nil {
-		if err := g.store(version); err != nil {
-			return fmt.Errorf("store cluster version %d: %w", version, err)
+		if err := g.store(active, prepared); err != nil {
+			return fmt.Errorf("store cluster version %d: %w", prepared, err)
 		}
 	}
-	g.activate(version)
+	g.publish(active, prepared)
 	return nil
 }
 
-func (g *VersionGate) activate(version ClusterVersion) {
-	g.active.Store(uint32(version))
-	for _, activation := range g.activations[:version+1] {
+func (g *VersionGate) publish(active, prepared ClusterVersion) {
+	g.prepared.Store(uint32(prepared))
+	g.active.Store(uint32(active))
+	for _, activation := range g.activations[:active+1] {
 		if !IsClosed(activation) {
 			close(activation)
 		}

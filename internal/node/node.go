@@ -53,9 +53,9 @@ type Node struct {
 	quotas    *quota.Guard
 	contents  *content.Service
 	db        *pebble.DB
-	// formatVersion is what the file FORMAT held at the start.
-	formatVersion core.ClusterVersion
-	group         *core.Group
+	// startFormat is what the data directory had at the start.
+	startFormat directoryFormat
+	group       *core.Group
 	// closers release the layers, and run in reverse order.
 	closers   []func() error
 	closeOnce sync.Once
@@ -104,7 +104,7 @@ func Open(config Config) (*Node, error) {
 
 func (n *Node) openDatabase() (err error) {
 	c := &n.config
-	if n.formatVersion, err = prepareDirectory(c.FS, c.Directory); err != nil {
+	if n.startFormat, err = prepareDirectory(c.FS, c.Directory); err != nil {
 		return err
 	}
 	c.Database.FS, c.Database.Directory = c.FS, c.FS.PathJoin(c.Directory, "metadata")

@@ -4,26 +4,29 @@ import (
 	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/upgrade"
 )
 
 // openVersionGate starts the endpoint at the version of the data directory.
 func (n *Node) openVersionGate() error {
-	version := n.formatVersion
+	format := n.startFormat
 	// A node that crashed while it entered a cluster must not bring that cluster's version to another.
-	if n.Endpoint.Cluster() == 0 && version > core.MinVersion {
-		version = core.MinVersion
-		if err := writeFormat(n.config.FS, n.config.Directory, version); err != nil {
+	if n.Endpoint.Cluster() == 0 && format != initialFormat {
+		format = initialFormat
+		if err := writeFormat(n.config.FS, n.config.Directory, format); err != nil {
 			return err
 		}
 	}
-	n.Endpoint.SetVersions(core.NewVersionGate(version, n.storeVersion))
-	return nil
+	versions := core.NewVersionGate(format.active, n.storeVersions)
+	n.Endpoint.SetVersions(versions)
+	upgrade.ServePreparation(n.Endpoint)
+	return versions.Prepare(format.prepared)
 }
 
-func (n *Node) storeVersion(version core.ClusterVersion) error {
-	err := writeFormat(n.config.FS, n.config.Directory, version)
+func (n *Node) storeVersions(active, prepared core.ClusterVersion) error {
+	err := writeFormat(n.config.FS, n.config.Directory, directoryFormat{active, prepared})
 	if err == nil {
-		n.config.Logger.Info("cluster version is active", "version", version)
+		n.config.Logger.Info("cluster version changed", "active", active, "prepared", prepared)
 	}
 	return err
 }

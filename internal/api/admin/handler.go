@@ -85,6 +85,8 @@ func NewHandler(config Config) *Handler {
 		"DELETE /v1/nodes/{id}":       withNodeID(config.Operations.RemoveMember),
 		"POST /v1/recovery":           h.forceRecovery,
 		"POST /v1/reclamation/resume": h.resumeReclamation,
+		"GET /v1/upgrade":             h.getUpgrade,
+		"POST /v1/upgrade/finalize":   h.finalizeUpgrade,
 		"GET /v1/tokens":              h.listTokens,
 		"POST /v1/tokens":             h.createToken,
 		"DELETE /v1/tokens/{id}":      h.revokeToken,

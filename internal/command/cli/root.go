@@ -61,6 +61,7 @@ func newRootCommand() *cli.Command {
 				newRemoveCommand(), newCopyCommand(),
 				newUsageCommand(), newTrashCommand(), newFindCommand(), newImageCommand(), newBackupCommand(),
 				newStatusCommand(), newFsckCommand(), newNodeCommand(), newDiskCommand(), newRecoverCommand(),
+				newUpgradeCommand(),
 				newTokenCommand(), newOIDCCommand(), newRetentionCommand(), newQuotaCommand(), newProtectCommand(),
 			},
 			newServerCommands(),

@@ -27,7 +27,7 @@ type versionedServer struct {
 func newVersionedServer(version core.ClusterVersion) *versionedServer {
 	s := &versionedServer{Endpoint: NewEndpoint(1, nil, nil, core.NewEpochClock(time.Second)), storedVersion: version}
 	s.SetCluster(testCluster)
-	s.SetVersions(core.NewVersionGate(version, func(raised core.ClusterVersion) error {
+	s.SetVersions(core.NewVersionGate(version, func(raised, _ core.ClusterVersion) error {
 		if s.storeErr == nil {
 			s.storedVersion = raised
 		}

@@ -28,7 +28,7 @@ var (
 // ungatedFields may be nonzero at releasedVersion. They negotiate the version, and the released binary skips them.
 var ungatedFields = map[string]bool{
 	"requestHeader.MaxVersion": true, "responseHeader.MaxVersion": true, "Proposal.Version": true,
-	"Identity.Version": true, "Identity.PreparedVersion": true, "Identity.MaxVersion": true,
+	"Identity.Version": true, "Versions.Active": true, "Versions.Prepared": true, "Versions.Supported": true,
 }
 
 // normalizeLine removes from a line of a golden file what a move of a type or its export changes.
