@@ -1,11 +1,14 @@
 package multiraft
 
 import (
+	"cmp"
+	"context"
 	"hash/crc32"
 	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -23,6 +26,8 @@ type Observation struct {
 	Commit     uint64
 	Applied    shard.Position
 	IsLeader   bool
+	// Version is that of the applied state.
+	Version core.ClusterVersion
 	// Appended replaces the log from the index of its first entry on. In the first Observation of a loaded
 	// replica, it is the whole log, which follows Truncated.
 	Appended  []ObservedEntry
@@ -74,6 +79,7 @@ func (r *replica) notifyObserver(appended []*raftpb.Entry) {
 	observed := &Observation{
 		Descriptor: r.state.Descriptor, Self: r.state.Self, Term: r.hardState.Term, Commit: r.hardState.Commit,
 		Applied: r.state.Applied, IsLeader: r.leadership != nil, Truncated: r.state.Truncated, replica: r,
+		Version: r.state.Version,
 	}
 	for _, raftEntry := range appended {
 		observed.Appended = append(observed.Appended, ObservedEntry{
@@ -102,6 +108,17 @@ func classifyEntry(raftEntry *raftpb.Entry) EntryEffect {
 		}
 	}
 	return ChangesRows
+}
+
+// VisitReplicas calls visit for each local replica, which applies no entry meanwhile.
+func (s *Store) VisitReplicas(ctx context.Context, visit func(*fsm.Reader, *fsm.State)) error {
+	for _, r := range s.listReplicas() {
+		readErr, err := callReplica(ctx, r, func() error { return r.readRows(visit) })
+		if err := cmp.Or(err, readErr); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ComputeChecksum covers the rows and the state that all replicas share at Applied. It is valid only during

@@ -45,6 +45,8 @@ type process struct {
 	isClosing bool
 	// hasInjectedError is set once an fsync has failed with errInjectedSync.
 	hasInjectedError bool
+	// hasStoredVersion is set once checkStoredVersion has passed.
+	hasStoredVersion bool
 }
 
 // startProcess does nothing if the instance has a process, and does not wait for the node to open.
@@ -87,6 +89,7 @@ func (p *process) runNode(config node.Config) {
 	p.node, i.disk.node, i.disk.hasDamagedMetadata = opened, opened.ID(), false
 	i.network.Attach(i.address, p)
 	go p.watchSupersession()
+	go p.checkActivation()
 	i.checkRescan(opened)
 
 	scheduler.SwapProcess(&p.Process)

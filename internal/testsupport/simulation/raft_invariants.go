@@ -79,6 +79,7 @@ func (r *observedReplica) observeStep(observed *multiraft.Observation) {
 		r.checkLeaderCompleteness()
 	}
 	r.checkAppliedState()
+	r.checkStoredVersion()
 	r.offerEvents()
 }
 

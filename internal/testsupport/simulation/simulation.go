@@ -33,6 +33,7 @@ import (
 type simulation struct {
 	*scenario
 	round
+	upgradeProgress
 	network   *rpctest.Network
 	instances []*instance
 	rootToken auth.Token
@@ -90,6 +91,7 @@ func Run(seed uint64, logLevel slog.Level) {
 			histories: map[shard.ID]*raftHistory{},
 			logger:    slog.New(logHandler{slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: logLevel})}),
 		}
+		s.drawInitialVersion()
 		s.createCluster()
 		for _, disturb := range s.rounds {
 			s.runRound(disturb)
@@ -157,11 +159,13 @@ func (s *simulation) runRound(disturb disturbance) {
 	activities.Go(func() { s.runPolicyClient(ctx) })
 	activities.Go(func() { retained.runRequests(ctx) })
 	activities.Go(func() { s.monitorInvariants(ctx) })
+	activities.Go(func() { s.finalizeDuringRound(ctx) })
 	activities.Go(func() { disturb(s, ctx) })
 	activities.Wait()
 
 	s.logger.Info("faults have ended")
 	s.waitForConvergence()
+	s.completeFinalization()
 	s.readAllPaths()
 	retained.checkDeletes()
 	retained.checkDeletes()
