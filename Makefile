@@ -25,7 +25,7 @@ generate:
 .PHONY: test
 test:
 	$(MAKE) --jobs=1 test-unit test-processes simulate
-	$(MAKE) test-upgrade UPGRADE_TESTS=AfterCrash
+	$(MAKE) test-upgrade UPGRADE_TESTS='AfterCrash|Rolling'
 
 # RACE=1 requires a C compiler. With more than one CPU, timers under testing/synctest can crash the
 # race detector of Go 1.26. See journal/race-detector.md.
@@ -67,16 +67,21 @@ build-soak:
 	go build -tags faultinject -o bin/soak/dedupvol-faultinject ./cmd/dedupvol
 	go test -c -o bin/soak/ ./test/faults ./test/upgrade
 
-# Builds the releases from the git history.
-RELEASED_BINARIES := bin/released/ad0dd7d/dedupvol bin/released/704c5f7/dedupvol bin/released/e20d869/dedupvol
+# Builds the releases from the git history. The last one is that from which a rolling upgrade starts.
+RELEASED_BINARIES := $(patsubst %,bin/released/%/dedupvol,ad0dd7d 704c5f7 e20d869 e0dbde8)
 .PHONY: test-upgrade
 test-upgrade: $(RELEASED_BINARIES)
-	go test ./test/upgrade -v -count=1 -timeout 30m -run '$(UPGRADE_TESTS)' -released '$(abspath $^)'
+	go test ./test/upgrade -v -count=1 -timeout 30m -run '$(UPGRADE_TESTS)' \
+		-released '$(abspath $^)' -previous '$(abspath $(lastword $^))'
 
 # The build has the settings of the tests' own, so that it finds the dependencies in the cache.
 bin/released/%/dedupvol:
 	source=$$(mktemp -d) && trap 'rm -r "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
 		go build -C "$$source" -o $(abspath $@) ./cmd/dedupvol
+
+.PHONY: measure-upgrade
+measure-upgrade: $(lastword $(RELEASED_BINARIES))
+	go test ./test/upgrade -run '^$$' -bench . -benchtime 1x -count 3 -timeout 0 -previous $(abspath $<)
 
 .PHONY: measure-faults
 measure-faults:

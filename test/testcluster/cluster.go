@@ -125,9 +125,10 @@ func (c *Cluster) DiscardHost(node *Node) {
 	c.Nodes = slices.DeleteFunc(c.Nodes, func(other *Node) bool { return other == node })
 }
 
-// InstallCurrentBinary makes later starts and commands use the production binary of this source tree.
+// InstallCurrentBinary makes later starts and commands use the binary of this source tree.
 func (c *Cluster) InstallCurrentBinary() {
-	binary, err := getProductionBinary()
+	c.config.Binary = ""
+	binary, err := c.config.getBinary()
 	require.NoError(c.t, err)
 	c.binary = binary
 }

@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -27,6 +28,8 @@ type Node struct {
 	Host        string
 	Zone        string
 	PeerAddress string
+	// Binary, if not empty, replaces the cluster's in the next Start.
+	Binary string
 
 	cluster *Cluster
 	// process is nil once the test has accounted for its exit.
@@ -50,6 +53,7 @@ func (n *Node) Start() {
 		"--listen", strings.TrimPrefix(n.URL, "http://"), "--peer-listen", n.PeerAddress,
 		"--join", strings.Join(peers, ","),
 	}, c.config.ServeFlags)...)
+	process.Path = cmp.Or(n.Binary, process.Path)
 	for _, directory := range n.DiskDirectories {
 		process.Args = append(process.Args, "--shared-disk", directory)
 	}
@@ -227,6 +231,12 @@ func (n *Node) GetReport() (report faultinject.Report) {
 		return n.callInjector("GetReport", struct{}{}, &report)
 	})
 	return report
+}
+
+// ListReplicaRows describes the replicas of a running node that has fault injection.
+func (n *Node) ListReplicaRows() (replicas []faultinject.ReplicaRows, _ error) {
+	err := n.callInjector("ListReplicaRows", struct{}{}, &replicas)
+	return replicas, err
 }
 
 // WaitForReport returns the first report that satisfies condition.

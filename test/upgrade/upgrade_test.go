@@ -2,8 +2,8 @@
 package upgrade_test
 
 import (
-	"bytes"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/testsupport/history"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 	"github.com/wutong-build/dedupvol/test/workload"
@@ -74,6 +75,8 @@ func (v variant) runUpgrade(t *testing.T, binary string) {
 		time.Since(start).Seconds(), stopDuration.Seconds())
 
 	cluster.WaitUntilHealthy()
+	load.WaitForWrites(100)
+	cluster.RetryCommand("upgrade", "finalize")
 	completeUploads()
 	load.WaitForWrites(300)
 	load.Verify()
@@ -84,18 +87,16 @@ func (v variant) runUpgrade(t *testing.T, binary string) {
 	require.Zero(t, status.DistinctBytes)
 }
 
-// killDuringMigration kills each node alone, at another delay after it has changed its format
-// version. It then kills all of them while they replay their logs and elect leaders.
+// killDuringMigration kills each node alone, at another delay after its directory has a supported
+// format. It then kills all of them while they replay their logs and elect leaders.
 func killDuringMigration(t *testing.T, cluster *testcluster.Cluster) {
 	for index, node := range cluster.Nodes {
 		path := filepath.Join(node.DataDirectory, "FORMAT")
-		released, err := os.ReadFile(path)
-		require.NoError(t, err)
 		node.Start()
 		require.Eventually(t, func() bool {
 			current, err := os.ReadFile(path)
-			return err == nil && !bytes.Equal(current, released)
-		}, time.Minute, time.Millisecond, "%s keeps %q", node.Name, released)
+			return err == nil && string(current) == fmt.Sprintf("dedupvol data format %d\n", core.MinVersion)
+		}, time.Minute, time.Millisecond, "%s keeps its format", node.Name)
 		time.Sleep(time.Duration(index*index) * 10 * time.Millisecond)
 		node.Kill()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/service/upgrade"
 )
 
 // Step names a call to a peer.
@@ -34,6 +35,9 @@ const (
 	StepDelete         Step = "delete"
 )
 
+// StepPrepareUpgrade is the call of a finalization that ends the rollback of another node.
+const StepPrepareUpgrade Step = "prepare upgrade"
+
 // matchersByStep refers to the declaration of each call, so the removal of one is a compile error.
 var matchersByStep = map[Step]func(request []byte) bool{
 	StepClaim:  index.IsClaimRequest,
@@ -48,6 +52,7 @@ var matchersByStep = map[Step]func(request []byte) bool{
 	StepSealFragment:   upload.IsFragmentSeal,
 	StepVerifyFragment: upload.IsFragmentVerification,
 	StepDelete:         blobrpc.IsDeleteRequest,
+	StepPrepareUpgrade: upgrade.IsPrepareRequest,
 }
 
 // Breakpoint suspends the calls of one step that name Fingerprint, for as long as it is set. A call
