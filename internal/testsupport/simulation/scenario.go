@@ -64,7 +64,8 @@ func drawScenario() *scenario {
 	s.hasOperatorFaults, s.batchRate = drawBool(0.6), choose(0, 0.1, 0.4)
 	s.faults = drawFaults(s.hasOperatorFaults)
 	if s.hasRetention = drawBool(0.3); s.hasRetention && drawBool(0.5) {
-		s.faults = append(s.faults, fault{"clock jump under a retention rule", onVictim(shiftClock)})
+		clockJump := fault{"clock jump under a retention rule", onVictim(shiftClock)}
+		s.faults = append(s.faults, slices.Repeat([]fault{clockJump}, len(s.faults))...) // half of all
 	}
 	if drawBool(0.15) { // A large cluster costs several times the CPU.
 		s.initialHostCount = choose(8, 8, 8, 9, 7+rand.IntN(8))
