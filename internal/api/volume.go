@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,8 +52,6 @@ type Volume interface {
 	// RecordRead extends the life of a hidden file under a retention rule that counts reads, as Stat and Get
 	// do for a user's path. It returns core.ErrNotFound if the file was deleted first.
 	RecordRead(ctx context.Context, file core.File) error
-	// EstimateMaxAge returns at least the time since storedTime, which is from a link that the caller has just read.
-	EstimateMaxAge(storedTime core.Timestamp) time.Duration
 	Batches
 	Trash
 }

@@ -61,6 +61,9 @@ type File struct {
 	RankTime Timestamp
 	// HasCreation means that Created holds although LastWrite is set. Version4 set that for a restore too.
 	HasCreation bool
+
+	// Clock is that of the shard whose stat or listing has returned the file, or else nil.
+	Clock *ShardClock `msg:"-"`
 }
 
 // NeverCreated is the File.Created of a link that a restore has written. As the lowest time, it also survives the

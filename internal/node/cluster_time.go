@@ -22,7 +22,7 @@ const (
 // only if there has been no answer yet.
 func (n *Node) readClusterTime() time.Time {
 	n.wasClockRead.Store(true)
-	if likely, _ := n.Router.EstimateTime(); likely == 0 {
+	if n.Router.EstimateTime() == 0 {
 		ctx, cancel := context.WithTimeout(n.group.Context(), firstTimeTimeout)
 		defer cancel()
 		_, _ = namespace.NewClient(n.Router).ReadTime(ctx, "") // Without an answer, the local clock applies.
@@ -34,7 +34,7 @@ func (n *Node) readClusterTime() time.Time {
 // checkClock is readClusterTime that also reports whether the namespace has confirmed the local clock.
 func (n *Node) checkClock() (now time.Time, isConfirmed bool) {
 	now = n.config.Clock()
-	switch likely, _ := n.Router.EstimateTime(); {
+	switch likely := n.Router.EstimateTime(); {
 	case likely == 0:
 		return now, false
 	case now.Sub(likely.Time()).Abs() > maxClockError:

@@ -1,4 +1,4 @@
-# Another shard's slow clocks hid a read from `--since-read` (partly fixed)
+# Another shard's slow clocks hid a read from `--since-read`
 
 **Found by** a model's independent test of [recorded reads](cut-off-node-lost-a-read.md), on real processes. It was no regression of that fix.
 
@@ -8,12 +8,12 @@ deleted within 43 s of a read, which came 44 s after their save.
 **Cause.** A node decides by the time of its last answer from any namespace shard whether a read needs a record. If that lags by about the time since the file's last
 use, the use seems recent.
 
-**Fix.** A read is also recorded if the last use is old by the node's own clock.
+**First fix.** A read was also recorded if the last use was old by the node's own clock. A node whose clock was ahead then recorded every read. A further
+independent test showed that a node whose own clock has the lag too still missed the read. The renewal of images used the same estimate on any node: 6 of 20 tags
+were deleted within 40 s of a writer's `HEAD` under a rule of 60 s.
 
-**Cost.** A node whose clock is ahead by more than a tenth of the age, or an hour, records every read under such a rule.
+**Fix.** Each answer already had its shard's time. The router now returns it with the call, and a link carries it as `core.File.Clock`. The node-wide estimate of the
+latest time is gone, so no caller can use it. It changes no format. Two more comparisons had the same fault: the age of a registry's intent used the local clock,
+and a pass over a repository judged the tags of one shard by the clock of another.
 
-**Open.** A further independent test showed that a node whose own clock has that lag too still misses the read. The renewal of images uses the same estimate on any node:
-6 of 20 tags were deleted within 40 s of a writer's `HEAD` under a rule of 60 s. The time in the link's own answer would end both, and the needless records. That changes
-the router's interface for every caller of `EstimateMaxAge`, and was not tried.
-
-**Tests.** `TestReadIsRecordedAlthoughTheEstimateLagsByTheAgeOfTheFile`. `TestSlowReaderRecordsAReadAfterTheAnswerOfASlowShard` is expected to fail.
+**Tests.** `TestSlowReaderRecordsAReadAfterTheAnswerOfASlowShard` and `TestTagAgesByTheClockOfItsOwnShard`.

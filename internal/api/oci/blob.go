@@ -91,7 +91,7 @@ func (r repository) renewLease(
 	ctx context.Context, blobDigest digest.Digest, link, lease core.File, rule *core.Policy,
 ) error {
 	hasShortRule := rule != nil && rule.MaxAge < leaseLifetime
-	isRecent := link.Path == lease.Path && r.volume.EstimateMaxAge(lease.Modified) < maxRuleRenewalSpacing
+	isRecent := link.Path == lease.Path && lease.MeasureAge(lease.Modified) < maxRuleRenewalSpacing
 	if !hasShortRule && isRecent {
 		return nil
 	}

@@ -95,7 +95,7 @@ func (c *call) listRecentClaims(ctx context.Context) (map[string]string, error) 
 	claims := map[string]string{}
 	for _, marker := range listing.Files {
 		// An outdated marker can be the first, if a fast clock has dated it.
-		if len(claims) < maxClaimsPerUpload && c.volume.EstimateMaxAge(marker.Modified) <= claimMarkerLifetime {
+		if len(claims) < maxClaimsPerUpload && marker.MeasureAge(marker.Modified) <= claimMarkerLifetime {
 			claims[path.Base(string(marker.Path))] = marker.Attributes.Metadata[keyClaimant]
 		}
 	}

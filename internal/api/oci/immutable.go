@@ -72,7 +72,7 @@ func (r repository) runWithTagClaims(
 // deleteOutdatedClaim does not wait for the claim's expiry, which is late if a fast clock could not be outvoted.
 func (r repository) deleteOutdatedClaim(ctx context.Context, claimPath core.Path) error {
 	claim, err := r.volume.Stat(ctx, claimPath)
-	if err != nil || r.volume.EstimateMaxAge(claim.Modified) <= tagClaimLifetime {
+	if err != nil || claim.MeasureAge(claim.Modified) <= tagClaimLifetime {
 		return api.IgnoreNotFound(err)
 	}
 	return r.deleteIfCurrent(ctx, claim)

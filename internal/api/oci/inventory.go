@@ -12,6 +12,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // inventoryItemSize estimates the memory that an inventory needs for one path.
@@ -167,4 +168,20 @@ func (graph inventory) listNodes() []*manifestNode {
 		return strings.Compare(string(a.digest), string(b.digest))
 	})
 	return slices.DeleteFunc(nodes, func(node *manifestNode) bool { return node.isRemoved })
+}
+
+// measureClockLag returns how far the slowest shard that stores a manifest or a tag is behind reference, or zero.
+func (graph inventory) measureClockLag(reference shard.TimeSample) (lag core.Timestamp) {
+	addFile := func(file *core.File) {
+		if file.Clock != nil && reference.Time != 0 {
+			lag = max(lag, reference.ExtrapolateTime()-file.Clock.ReadLatest())
+		}
+	}
+	for _, node := range graph {
+		addFile(&node.file)
+		for _, tag := range node.tags {
+			addFile(&tag.file)
+		}
+	}
+	return lag
 }

@@ -114,7 +114,7 @@ func (c *call) renewAfterHead(ctx context.Context, link core.File) error {
 	if rule != nil {
 		spacing = min(rule.MaxAge/passesPerMaxAge, maxRuleRenewalSpacing)
 	}
-	age := c.volume.EstimateMaxAge(link.GetLastWrite())
+	age := link.MeasureAge(link.GetLastWrite())
 	if age < spacing && !mayRollBack(link) || c.request.Header.Get(wire.KeepLastReadHeader) == "true" {
 		return nil
 	}

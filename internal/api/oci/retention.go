@@ -17,6 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // deletesPerConfirmation bounds the deletes that can follow the removal of their rule.
@@ -29,6 +30,8 @@ type retentionPass struct {
 	repository
 	rule *core.Policy
 	now  core.Timestamp
+	// leaderClock continues now. The pass goes by the slowest of it and the clocks of the repository's shards.
+	leaderClock shard.TimeSample
 	// trashAge is that of the repository, or zero.
 	trashAge time.Duration
 	// confirmRule fails if rule or trashAge no longer applies to the repository.
@@ -50,11 +53,16 @@ type expiredItem struct {
 	holders []digest.Digest
 }
 
-func (p *retentionPass) applyRule(ctx context.Context) (err error) {
-	if p.graph, err = p.loadInventory(ctx, &admission.Reservation{}); err != nil {
-		return err
+// planDeletes sets graph and plan.
+func (p *retentionPass) planDeletes(ctx context.Context) (err error) {
+	if p.graph, err = p.loadInventory(ctx, &admission.Reservation{}); err == nil {
+		p.plan, err = p.buildPlan(ctx, p.graph, p.rule, p.now-p.graph.measureClockLag(p.leaderClock), p.trashAge)
 	}
-	if p.plan, err = p.buildPlan(ctx, p.graph, p.rule, p.now, p.trashAge); err != nil {
+	return err
+}
+
+func (p *retentionPass) applyRule(ctx context.Context) error {
+	if err := p.planDeletes(ctx); err != nil {
 		return err
 	}
 	p.isDeleted = map[core.Path]bool{}

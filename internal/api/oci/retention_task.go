@@ -100,7 +100,7 @@ func (t *retentionTask) applyDueRules(ctx context.Context) (lastErr error) {
 
 // applyRule continues after the failure of one repository.
 func (t *retentionTask) applyRule(ctx context.Context, rule *core.Policy, now core.Timestamp) (lastErr error) {
-	descriptor := t.leader.GetStatus().Descriptor
+	descriptor, leaderClock := t.leader.GetStatus().Descriptor, shard.NewTimeSample(now)
 	for r, err := range walkRepositories(ctx, t.volume, []core.Path{rule.Prefix}, "") {
 		if err != nil {
 			return err
@@ -110,7 +110,7 @@ func (t *retentionTask) applyRule(ctx context.Context, rule *core.Policy, now co
 		}
 		confirmRule := func(ctx context.Context) error { return t.confirmRule(ctx, r, rule) }
 		pass := retentionPass{
-			repository: r, rule: rule, now: now, trashAge: r.findTrashAge(t.policies),
+			repository: r, rule: rule, now: now, leaderClock: leaderClock, trashAge: r.findTrashAge(t.policies),
 			confirmRule: confirmRule, logger: t.logger,
 		}
 		if err := pass.applyRule(ctx); err != nil && !errors.Is(err, errRuleChanged) {

@@ -27,7 +27,7 @@ func (h *Handler) sweepIntents(ctx context.Context, minAge time.Duration) error 
 
 // hasMinAge also accepts a file that was dated by a clock running ahead.
 func hasMinAge(file core.File, minAge time.Duration) bool {
-	return time.Since(file.Modified.Time()).Abs() >= minAge
+	return file.MeasureAge(file.Modified) >= minAge
 }
 
 // abortOldPushes resolves the intents for a manifest that have reached oldPushAge. It reports whether

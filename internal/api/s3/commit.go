@@ -128,7 +128,7 @@ func revokeCommit(ctx context.Context, files api.Volume, committed upload) (uplo
 
 // revokeInterruptedCommit is revokeCommit, but returns errCompletionInProgress for a recent commit.
 func revokeInterruptedCommit(ctx context.Context, files api.Volume, committed upload) (upload, error) {
-	if committed.getCommitID() != "" && files.EstimateMaxAge(committed.Modified) < interruptedCompletionAge {
+	if committed.getCommitID() != "" && committed.MeasureAge(committed.Modified) < interruptedCompletionAge {
 		return upload{}, errCompletionInProgress
 	}
 	return revokeCommit(ctx, files, committed)

@@ -38,7 +38,6 @@ func TestConcurrentReadersOfAFileShareARecord(t *testing.T) {
 	})
 }
 
-// A last use also appears to be in the future if the node's estimate comes from another shard with slow clocks.
 func TestReadOfAFileWithAFutureLastUseIsRecorded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		member, runAhead := startWithSkewedClocks(t)

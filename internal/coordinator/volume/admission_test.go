@@ -82,6 +82,9 @@ func TestListingOfLargeRowsIsCompleteAndHoldsOnlyItsLastPage(t *testing.T) {
 		for range 10 {
 			listing, err := c.getVolume(1).List(ctx, core.ListRequest{})
 			require.NoError(c, err)
+			for index := range listing.Files {
+				listing.Files[index].Clock = nil // The result of a save has none.
+			}
 			require.Equal(c, expected, listing.Files)
 			require.InEpsilon(c, fileCount*metadataSize, controller.GetUsage().ReservedBytes, 0.2)
 		}

@@ -34,17 +34,7 @@ func (v *Volume) needsReadRecord(ctx context.Context, file *core.File) bool {
 	if rule == nil || !rule.IsSinceRead || ctx.Value(keepLastReadKey{}) != nil {
 		return false
 	}
-	// The estimate may come from another shard whose clocks are behind. A future last use is therefore recorded too, and
-	// so is one that is old by the local clock.
-	lastUse := file.GetLastUse()
-	return max(v.EstimateMaxAge(lastUse), v.config.Clock().Sub(lastUse.Time())) >= rule.GetReadResolution()
-}
-
-// EstimateMaxAge returns at least the time since storedTime, which is from a link that the caller has just read. It uses
-// the clocks of the namespace's voters, because the local one may be wrong. A future storedTime counts as past.
-func (v *Volume) EstimateMaxAge(storedTime core.Timestamp) time.Duration {
-	_, latest := v.config.Router.EstimateTime()
-	return latest.Time().Sub(storedTime.Time()).Abs()
+	return file.MeasureAge(file.GetLastUse()) >= rule.GetReadResolution()
 }
 
 // readRecord is a command that records a read. err is set before done is closed.

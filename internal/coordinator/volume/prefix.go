@@ -65,7 +65,7 @@ func (v *Volume) checkMarkerAbsent(ctx context.Context, key core.Fingerprint) er
 	if err != nil { // a save by hash does not depend on the marker's shard
 		return fmt.Errorf("%w: %s", ErrHashRequired, err.Error())
 	}
-	if v.EstimateMaxAge(marker.Modified) > markerLifetime/2 {
+	if marker.MeasureAge(marker.Modified) > markerLifetime/2 {
 		v.recordMarker(ctx, key)
 	}
 	return fmt.Errorf("%w: content of this size and prefix was uploaded before", ErrHashRequired)

@@ -104,7 +104,7 @@ func (v *Volume) validateIdempotency(idempotency Idempotency) error {
 	now, expires := core.NewTimestamp(v.config.Clock()), idempotency.Expires
 	isValidAt := func(now core.Timestamp) bool { return now < expires && expires <= now.Add(MaxKeyLifetime) }
 	// Either time may be wrong, and the namespace itself refuses a key whose result it has pruned.
-	if likely, _ := v.config.Router.EstimateTime(); !isValidAt(now) && (likely == 0 || !isValidAt(likely)) {
+	if likely := v.config.Router.EstimateTime(); !isValidAt(now) && (likely == 0 || !isValidAt(likely)) {
 		return fmt.Errorf("%w: expiry %s is not within %s after the node's time %s",
 			core.ErrKeyExpired, expires.Time(), MaxKeyLifetime, now.Time())
 	}

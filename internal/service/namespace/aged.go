@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"context"
-	"errors"
 	"math"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -51,11 +50,11 @@ func (c Client) ListAged(
 
 // ReadTime returns the time by the clocks of the voters of the shard that covers path.
 func (c Client) ReadTime(ctx context.Context, path core.Path) (core.Timestamp, error) {
-	if _, err := c.Resolve(ctx, path); err != nil && !errors.Is(err, core.ErrNotFound) {
-		return 0, err
+	calls := []ResolveCall{{Header: fsm.Header{Key: shard.Key(path)}}}
+	if c.ResolveEach(ctx, calls); calls[0].Clock == nil {
+		return 0, calls[0].Err
 	}
-	likely, _ := c.router.EstimateTime()
-	return likely, nil
+	return calls[0].Clock.Likely, nil
 }
 
 func (u *usageIndexes) serveAged(

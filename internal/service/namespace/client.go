@@ -134,9 +134,14 @@ func (c Client) Resolve(ctx context.Context, path core.Path) (Resolution, error)
 // ResolveCall reads the link at the path Key.
 type ResolveCall = fsm.Call[statRequest, Resolution]
 
-// ResolveEach performs calls with one request for each shard.
+// ResolveEach performs calls with one request for each shard. Each link has its core.File.Clock.
 func (c Client) ResolveEach(ctx context.Context, calls []ResolveCall) {
 	boundedStatQuery.CallBatch(ctx, c.router, calls)
+	for index := range calls {
+		if calls[index].Err == nil {
+			calls[index].Response.File.Clock = calls[index].Clock
+		}
+	}
 }
 
 // ResolveAll is ResolveEach that fails as a whole. An absent path gets the zero value.

@@ -115,7 +115,7 @@ func (c Client) queryShards(
 		results[index] = make(chan error, 1)
 		callShard := func() {
 			var err error
-			responses[index], err = listQuery.Call(ctx, c.router, fsm.Header{Key: start}, &query)
+			responses[index], err = c.queryShard(ctx, start, query)
 			results[index] <- err
 		}
 		if index == 0 {
@@ -135,6 +135,17 @@ func (c Client) queryShards(
 			return responses[:count], nil
 		}
 	}
+}
+
+// queryShard gives each file its core.File.Clock.
+func (c Client) queryShard(ctx context.Context, start shard.Key, query listRequest) (listResponse, error) {
+	calls := []fsm.Call[listRequest, listResponse]{{Header: fsm.Header{Key: start}, Request: query}}
+	listQuery.CallBatch(ctx, c.router, calls)
+	call := &calls[0]
+	for index := range call.Response.Files {
+		call.Response.Files[index].Clock = call.Clock
+	}
+	return call.Response, call.Err
 }
 
 // truncateListing keeps the first limit items of a listing that has more.

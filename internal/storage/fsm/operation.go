@@ -44,6 +44,8 @@ type Call[Request, Response any] struct {
 	Err      error
 	// IsAnswered means that Response or Err comes from the shard, so a repeat would change nothing.
 	IsAnswered bool
+	// Clock is that of the namespace shard that has answered, or nil.
+	Clock *core.ShardClock
 }
 
 // ListErrors returns the Err of each of calls, which is nil after a success.
@@ -84,7 +86,7 @@ func (c caller[Request, Response]) CallBatch(ctx context.Context, router *routin
 	c.executeCalls(ctx, router, sortCalls(routed))
 	for index := range calls {
 		calls[index].Err = routed[index].DecodeResult(codec.AsMessage(&calls[index].Response))
-		calls[index].IsAnswered = routed[index].IsAnswered
+		calls[index].IsAnswered, calls[index].Clock = routed[index].IsAnswered, routed[index].Clock
 	}
 }
 

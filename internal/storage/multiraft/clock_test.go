@@ -119,8 +119,10 @@ func TestWrongMinorityOfClocksChangesNoOrderAndShortensNoAge(t *testing.T) {
 // checkTimes reads each time of the shard of key, in random order. It returns the ordering time.
 func (c *testCluster) checkTimes(random *rand.Rand, key shard.Key, previous time.Time) (orderingTime time.Time) {
 	c.waitUntilServed(key)
-	_, latest := c.router.EstimateTime()
-	require.Less(c, time.Since(latest.Time()), maxTimeError, "a read would underestimate an age")
+	reads := []fsm.Call[codec.Empty, counter]{{Header: fsm.Header{Key: key}}}
+	counterQuery.CallBatch(c.Context(), c.router, reads)
+	require.NoError(c, reads[0].Err)
+	require.Less(c, time.Since(reads[0].Clock.ReadLatest().Time()), maxTimeError, "a read would underestimate an age")
 	checks := []func(){
 		func() {
 			orderingTime = c.callTimeCommand(timeCommand, key)

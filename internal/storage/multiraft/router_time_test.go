@@ -13,7 +13,7 @@ import (
 )
 
 func (c *testCluster) measureLikelyTimeError() time.Duration {
-	likely, _ := c.router.EstimateTime()
+	likely := c.router.EstimateTime()
 	return time.Until(likely.Time()).Abs()
 }
 

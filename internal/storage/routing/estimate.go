@@ -7,10 +7,15 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// leaderEstimate has the times in the answer of a namespace leader.
-type leaderEstimate struct{ likely, latest shard.TimeSample }
+// newShardClock returns nil unless received, whose request was sent at sentAt, has the times of a namespace leader.
+func newShardClock(received *Response, sentAt time.Time) *core.ShardClock {
+	if received.LatestTime == 0 {
+		return nil
+	}
+	return &core.ShardClock{Likely: received.LikelyTime, Latest: received.LatestTime, SentAt: sentAt}
+}
 
-// RecordEstimate keeps the times of received, whose request was sent at sentAt.
+// RecordEstimate keeps the likely time of received, whose request was sent at sentAt.
 func (r *Router) RecordEstimate(received *Response, sentAt time.Time) {
 	if received.LatestTime == 0 {
 		return
@@ -18,17 +23,16 @@ func (r *Router) RecordEstimate(received *Response, sentAt time.Time) {
 	likely := shard.NewTimeSample(received.LikelyTime)
 	if previous := r.estimate.Load(); previous != nil {
 		// A pause can have delayed the answer by up to the whole call. The previous estimate shows by how much.
-		likely.Time = min(max(likely.Time, previous.likely.ExtrapolateTime()), likely.Time.Add(time.Since(sentAt)))
+		likely.Time = min(max(likely.Time, previous.ExtrapolateTime()), likely.Time.Add(time.Since(sentAt)))
 	}
-	r.estimate.Store(&leaderEstimate{likely: likely, latest: shard.TimeSample{Time: received.LatestTime, TakenAt: sentAt}})
+	r.estimate.Store(&likely)
 }
 
-// EstimateTime returns the likely time, and a time that a majority of the clocks has not passed. Both advance by the
-// monotonic clock from the last answer of any namespace leader, and are zero before the first.
-func (r *Router) EstimateTime() (likely, latest core.Timestamp) {
-	estimate := r.estimate.Load()
-	if estimate == nil {
-		return 0, 0
+// EstimateTime returns the likely time in the last answer of any namespace leader, advanced by the monotonic clock, or
+// zero before the first. It is for the times in requests, and never for a stored one (core.ShardClock).
+func (r *Router) EstimateTime() core.Timestamp {
+	if estimate := r.estimate.Load(); estimate != nil {
+		return estimate.ExtrapolateTime()
 	}
-	return estimate.likely.ExtrapolateTime(), estimate.latest.ExtrapolateTime()
+	return 0
 }

@@ -35,7 +35,7 @@ var errNoLeader = errors.New("no replica accepts requests as the leader")
 type Router struct {
 	endpoint *rpc.Endpoint
 	shards   *Map
-	estimate atomic.Pointer[leaderEstimate]
+	estimate atomic.Pointer[shard.TimeSample]
 
 	mu      sync.Mutex
 	watches map[watchedLeader]*leaderWatch
@@ -60,6 +60,8 @@ type Call struct {
 	wasSent    bool
 	IsAnswered bool
 	Result     Result
+	// Clock accompanies the Result of a namespace shard.
+	Clock *core.ShardClock
 	// unreachable is the node on which the last attempt failed without an answer, or zero.
 	unreachable core.NodeID
 	// Caller is Header.Caller. isContended and tolerance belong to it (abandoned.go).
@@ -216,9 +218,10 @@ func (r *Router) sendAttempt(
 		return calls, errUnconfirmedTerm
 	}
 	var remaining []*Call
+	clock := newShardClock(received, start)
 	for index, call := range calls {
 		if index < len(received.Results) && !received.Results[index].IsMisrouted {
-			call.Result, call.IsAnswered = received.Results[index], true
+			call.Result, call.IsAnswered, call.Clock = received.Results[index], true, clock
 		} else {
 			remaining = append(remaining, call)
 		}
