@@ -1,7 +1,6 @@
 package fsm
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,10 +26,14 @@ func NewTransaction(
 	}
 }
 
-// ApplyProposal applies the commands of one log entry, and returns their results.
-func (t *Transaction) ApplyProposal(data []byte) []routing.Result {
+// ApplyProposal applies the commands of one log entry, and returns their results. It changes nothing and returns an
+// error if this binary does not know the version of the entry or one of its commands. Err reports all other errors.
+func (t *Transaction) ApplyProposal(data []byte) ([]routing.Result, error) {
 	var proposed Proposal
 	t.Decode(data, &proposed)
+	if err := t.machine.checkSupport(&proposed); err != nil {
+		return nil, err
+	}
 	t.time, t.clockLead, t.isSummed = proposed.Time, proposed.ClockLead, proposed.IsSummed
 	t.earliestLag = proposed.EarliestLag
 	t.state.logEpoch(proposed.Epoch)
@@ -45,7 +48,7 @@ func (t *Transaction) ApplyProposal(data []byte) []routing.Result {
 			t.publishChanges()
 		}
 	})
-	return results
+	return results, nil
 }
 
 func (t *Transaction) applyOperation(command *routing.Operation) routing.Result {
@@ -62,13 +65,10 @@ func (t *Transaction) runCommand(command *routing.Operation) routing.Result {
 	t.epoch = command.Epoch
 	var payload []byte
 	var err error
-	switch apply := t.machine.Handlers[command.Code].Apply; {
-	case apply != nil:
+	if apply := t.machine.Handlers[command.Code].Apply; apply != nil {
 		payload, err = apply(t, command.Key, command.Payload)
-	case ChangesDescriptor(command):
+	} else {
 		payload, err = t.applyRangeCommand(command)
-	default:
-		err = errors.New("unknown command code")
 	}
 	if err != nil && !core.IsClassified(err) {
 		t.RecordError(fmt.Errorf("apply command %d: %w", command.Code, err))

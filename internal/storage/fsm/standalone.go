@@ -123,7 +123,8 @@ func (s *Standalone) ApplyEntry(data []byte) error {
 func (s *Standalone) applyEntry(data []byte) ([]routing.Result, error) {
 	tx, table := NewTransaction(s.db, s.machine, &s.state, &s.table, nil), &s.table
 	tx.verifiesInserts = s.VerifiesInserts
-	results := tx.ApplyProposal(data)
+	results, err := tx.ApplyProposal(data)
+	tx.RecordError(err)
 	table.ByteCount += len(data)
 	if tx.err != nil || table.ByteCount < standaloneTableBytes && len(table.deletedSpans) == 0 {
 		return results, tx.err

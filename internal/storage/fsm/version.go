@@ -19,6 +19,21 @@ func (s *State) logVersion(version core.ClusterVersion) {
 	}
 }
 
+func (m *Machine) checkSupport(proposed *Proposal) error {
+	if proposed.Version > core.MaxVersion {
+		return fmt.Errorf("the entry has cluster version %d, and this binary supports only %d",
+			proposed.Version, core.MaxVersion)
+	}
+	for index := range proposed.Operations {
+		command := &proposed.Operations[index]
+		if isRangeCommand := command.Code >= CodeSplit && command.Code <= CodeForce; !isRangeCommand &&
+			m.Handlers[command.Code].Apply == nil {
+			return fmt.Errorf("the entry has %s command %d, which this binary lacks", m.Kind, command.Code)
+		}
+	}
+	return nil
+}
+
 // RequireVersion returns a command whose calls fail with core.ErrVersionInactive until version is active.
 func (c Command[Request, Response]) RequireVersion(version core.ClusterVersion) Command[Request, Response] {
 	c.minVersion = version

@@ -35,7 +35,7 @@ func newApplication(db *pebble.DB, r *replica) *application {
 func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 	for len(entries) > 0 && !r.needsSnapshot {
 		a := newApplication(r.store.config.DB, r)
-		for len(entries) > 0 && a.Err() == nil && !a.hasRangeLock && !r.table.HasDeletedSpans() {
+		for len(entries) > 0 && a.Err() == nil && !r.needsSnapshot && !a.hasRangeLock && !r.table.HasDeletedSpans() {
 			a.applyEntry(entries[0])
 			entries = entries[1:]
 		}
@@ -55,7 +55,11 @@ func (a *application) applyEntry(raftEntry *raftpb.Entry) {
 	case isConfChange(raftEntry):
 		a.applyReplicaChange(position, raftEntry)
 	case len(data) > 0:
-		results = a.ApplyProposal(data)
+		var unsupported error
+		if results, unsupported = a.ApplyProposal(data); unsupported != nil {
+			r.logger.Error("the replica cannot apply its log", "index", position.Index, "error", unsupported)
+			r.stopApplying()
+		}
 	}
 	if r.needsSnapshot || a.Err() != nil {
 		r.state.OrderingTime = previousOrderingTime // The entry is not applied.
@@ -68,6 +72,15 @@ func (a *application) applyEntry(raftEntry *raftpb.Entry) {
 	r.appliedLogBytes += entryOverheadBytes + len(data)
 	r.table.ByteCount += entryOverheadBytes + len(data)
 	a.finished = append(a.finished, r.takeSubmissions(position, results)...)
+}
+
+// stopApplying leaves the next entry unapplied until a snapshot replaces the replica, which meanwhile stores its log
+// and votes, and serves nothing.
+func (r *replica) stopApplying() {
+	r.needsSnapshot = true
+	if r.leadership != nil {
+		r.adoptTerm(r.leadership.term + 1)
+	}
 }
 
 func (a *application) runRangeCommand(command *routing.Operation) ([]byte, error) {

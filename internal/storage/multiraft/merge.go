@@ -146,10 +146,7 @@ func (a *application) applyAbsorb(absorb *absorbRequest) (shard.Descriptor, erro
 	}) {
 		// This replica lags so far that the node already holds a shard split off after the merge,
 		// whose rows the merge would overwrite.
-		r.needsSnapshot = true
-		if r.leadership != nil {
-			r.adoptTerm(r.leadership.term + 1)
-		}
+		r.stopApplying()
 		return merged, nil
 	}
 	for _, other := range overlapping {

@@ -80,7 +80,7 @@ type replica struct {
 	failover       failover
 	// handover is the leader's request to take over, until the next tick.
 	handover *message
-	// needsSnapshot is set if the replica cannot apply its next entry (merge.go).
+	// needsSnapshot is set if the replica cannot apply its next entry (stopApplying).
 	needsSnapshot bool
 	observer      Observer
 }
@@ -99,12 +99,13 @@ type inbox struct {
 
 // view is an immutable summary of a replica, for other goroutines.
 type view struct {
-	state        fsm.State
-	term         uint64
-	leader       core.NodeID
-	isLeader     bool
-	isRecovering bool
-	awaited      []core.NodeID
+	state         fsm.State
+	term          uint64
+	leader        core.NodeID
+	isLeader      bool
+	isRecovering  bool
+	needsSnapshot bool
+	awaited       []core.NodeID
 	// replaced is closed when a newer view is published.
 	replaced chan struct{}
 }
@@ -295,7 +296,8 @@ func (r *replica) updateRole() {
 func (r *replica) publishView() {
 	previous := r.view.Swap(&view{
 		state: r.state, term: r.hardState.Term, leader: r.findNode(r.leaderID), isLeader: r.leadership != nil,
-		isRecovering: r.recovery.phase != recovered, awaited: r.recovery.awaited, replaced: make(chan struct{}),
+		needsSnapshot: r.needsSnapshot,
+		isRecovering:  r.recovery.phase != recovered, awaited: r.recovery.awaited, replaced: make(chan struct{}),
 	})
 	if previous == nil || previous.state.Descriptor.Generation != r.state.Descriptor.Generation {
 		r.store.shards.Update(r.state.Descriptor)

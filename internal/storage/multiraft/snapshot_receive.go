@@ -59,9 +59,13 @@ func (s *Store) serveSnapshot(ctx context.Context, header *snapshotHeader, strea
 	}
 }
 
-// checkSnapshot refuses a snapshot that is stale or that overlaps another local replica.
+// checkSnapshot refuses a snapshot that has an unknown version, is stale or overlaps another local replica.
 func (s *Store) checkSnapshot(incoming *fsm.State) error {
 	descriptor := &incoming.Descriptor
+	if incoming.Version > core.MaxVersion {
+		return fmt.Errorf("%w: the snapshot of shard %s has cluster version %d, and this binary supports only %d",
+			core.ErrPrecondition, descriptor.ID, incoming.Version, core.MaxVersion)
+	}
 	var known shard.Descriptor
 	if _, err := database.Get(s.config.DB, fsm.MakeReplicaKey(tombstonePrefix, descriptor.ID), &known); err != nil {
 		return err

@@ -21,7 +21,8 @@ type Status struct {
 	Leader   core.NodeID
 	IsLeader bool
 	// IsFrozen means that the shard is being merged into its left neighbor.
-	IsFrozen     bool
+	IsFrozen bool
+	// IsRecovering means that the replica is in the recovery handshake, or cannot apply its log.
 	IsRecovering bool
 	// AwaitedNodes lists the silent voters that hold up the recovery handshake.
 	AwaitedNodes []core.NodeID
@@ -55,6 +56,6 @@ func (v *view) toStatus() Status {
 	return Status{
 		Descriptor: v.state.Descriptor, Counters: v.state.Counters, Applied: v.state.Applied, Term: v.term,
 		Floor: v.state.Floor, Leader: v.leader, IsLeader: v.isLeader, IsFrozen: v.state.IsFrozen,
-		IsRecovering: v.isRecovering, AwaitedNodes: v.awaited,
+		IsRecovering: v.isRecovering || v.needsSnapshot, AwaitedNodes: v.awaited,
 	}
 }
