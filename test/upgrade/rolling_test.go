@@ -267,10 +267,9 @@ func (c *mixedCluster) requireRefusal(node *testcluster.Node) {
 	require.NoError(t, c.Nodes[0].PutFile(t.Context(), path, content))
 	node.Binary = *previousBinary
 	node.Start()
-	testcluster.WaitUntil(t, func() error {
-		_, stateCounts := c.fetchUpgrade()
-		return testcluster.Checkf(stateCounts["refused"] == 1, "the nodes have the states %v", stateCounts)
-	})
+	c.waitForProblem("node_outdated")
+	_, stateCounts := c.fetchUpgrade()
+	require.Equal(t, 1, stateCounts["refused"])
 	results := []func() error{
 		func() error { return node.VerifyFile(t.Context(), path, content) },
 		func() error { return node.PutFile(t.Context(), path, []byte("other")) },

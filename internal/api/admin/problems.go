@@ -150,6 +150,11 @@ func formatHosts(hosts []string) string {
 
 func (b *statusBuilder) diagnoseNode(node *schema.Node) {
 	name := fmt.Sprintf("node %s on host %s", node.ID, node.Host)
+	if slices.ContainsFunc(b.outdatedNodes, func(id core.NodeID) bool { return id.String() == node.ID }) {
+		b.addProblem("node_outdated",
+			fmt.Sprintf("%s is refused, because its binary lacks cluster version %d", name, b.ClusterVersion),
+			"restart it with the release that the other nodes run")
+	}
 	switch {
 	case node.Liveness == core.Dead.String() && node.Address == "":
 		b.addProblem("node_dead", name+" has lost its address to another node, and other hosts take over its data",

@@ -95,6 +95,7 @@ type statusBuilder struct {
 	// replicas holds the current reports about each shard.
 	replicas map[shard.ID]map[core.NodeID]control.ReplicaReport
 
+	outdatedNodes  []core.NodeID
 	onlyVoterHosts []string
 	leaderless     []shard.Descriptor
 	degradedCount  int
@@ -125,6 +126,7 @@ func (h *Handler) newStatusBuilder(survey *control.Survey) *statusBuilder {
 	for _, member := range members {
 		b.addMember(member, slices.Contains(survey.Silent, member.ID))
 	}
+	b.ClusterVersion, b.outdatedNodes = int(h.config.Router.Endpoint().Versions().GetActive()), survey.Outdated
 	shards := h.config.Router.Map()
 	for index := range survey.Reports {
 		b.addReport(&survey.Reports[index], shards)

@@ -189,6 +189,3 @@ func runParallel[T any](items []T, action func(index int, item T) error) error {
 	}
 	return group.Wait()
 }
-
-// laterPushSource is neither stored nor sent, but the golden files of core.Version4 list it.
-const laterPushSource = "\xff" //nolint:unused // see above

@@ -13,7 +13,6 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/api/admin/summary"
 )
 
 func newStatusCommand() *cli.Command {
@@ -25,12 +24,11 @@ func newStatusCommand() *cli.Command {
 	}
 }
 
-// printStatus derives the figures itself, because the response of an older node has no summary.
 func printStatus(w io.Writer, status *schema.Status) {
 	health := map[bool]string{true: "healthy", false: "NOT healthy"}[status.Healthy]
 	fmt.Fprintf(w, "Cluster\t%s, %s, %s, %d shards\n",
 		status.ClusterID, health, english.Plural(len(status.Nodes), "node", ""), len(status.Shards))
-	for _, figure := range summary.ListFigures(status) {
+	for _, figure := range status.Summary {
 		fmt.Fprintf(w, "%s\t%s", figure.Label, figure.Value)
 		if figure.Note != "" {
 			fmt.Fprintf(w, " (%s)", figure.Note)

@@ -567,8 +567,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Survey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Reports)))
 	for za0001 := range z.Reports {
 		o, err = z.Reports[za0001].MarshalMsg(o)
@@ -582,6 +582,14 @@ func (z *Survey) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Silent[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Silent", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outdated)))
+	for za0003 := range z.Outdated {
+		o, err = z.Outdated[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outdated", za0003)
 			return
 		}
 	}
@@ -639,6 +647,27 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outdated")
+			return
+		}
+		if cap(z.Outdated) >= int(zb0004) {
+			z.Outdated = (z.Outdated)[:zb0004]
+		} else {
+			z.Outdated = make([]core.NodeID, zb0004)
+		}
+		for za0003 := range z.Outdated {
+			bts, err = z.Outdated[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outdated", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -660,6 +689,10 @@ func (z *Survey) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Silent {
 		s += z.Silent[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Outdated {
+		s += z.Outdated[za0003].Msgsize()
 	}
 	return
 }

@@ -255,4 +255,6 @@ type Survey struct {
 	Reports []Report
 	// Silent lists the members that did not answer. Their reports, if any, are old.
 	Silent []core.NodeID
+	// Outdated lists those of Silent that run a binary without the active version.
+	Outdated []core.NodeID
 }

@@ -115,7 +115,7 @@ func (s *Service) GetHeartbeatSurvey() *Survey {
 	survey := &Survey{}
 	for _, member := range s.listPresentMembers() {
 		report := active.getLastReport(member.ID)
-		survey.addReport(member.ID, report, report == nil || member.Liveness != core.Alive)
+		s.addReport(survey, member.ID, report, report == nil || member.Liveness != core.Alive)
 	}
 	return survey
 }
@@ -179,17 +179,20 @@ func (s *Service) pollMembers(ctx context.Context) *Survey {
 		if isSilent && active != nil {
 			report = active.getLastReport(members[index].ID)
 		}
-		survey.addReport(members[index].ID, report, isSilent)
+		s.addReport(survey, members[index].ID, report, isSilent)
 	}
 	return survey
 }
 
-func (s *Survey) addReport(node core.NodeID, report *Report, isSilent bool) {
+func (s *Service) addReport(survey *Survey, node core.NodeID, report *Report, isSilent bool) {
 	if report != nil {
-		s.Reports = append(s.Reports, *report)
+		survey.Reports = append(survey.Reports, *report)
 	}
 	if isSilent {
-		s.Silent = append(s.Silent, node)
+		survey.Silent = append(survey.Silent, node)
+	}
+	if isSilent && s.endpoint.IsOutdated(node) {
+		survey.Outdated = append(survey.Outdated, node)
 	}
 }
 

@@ -9,11 +9,13 @@ import (
 // Status is the response to GET /v1/status.
 type Status struct {
 	// Healthy means that Problems is empty.
-	Healthy      bool   `json:"healthy"`
-	ClusterID    string `json:"cluster_id"`
-	FileCount    int64  `json:"file_count"`
-	ContentCount int64  `json:"content_count"`
-	LogicalBytes int64  `json:"logical_bytes"`
+	Healthy   bool   `json:"healthy"`
+	ClusterID string `json:"cluster_id"`
+	// ClusterVersion is the active version of the formats and the protocol.
+	ClusterVersion int   `json:"cluster_version"`
+	FileCount      int64 `json:"file_count"`
+	ContentCount   int64 `json:"content_count"`
+	LogicalBytes   int64 `json:"logical_bytes"`
 	// TrashBytes is the logical size of the trash. It is absent without a trash, or if a shard does not answer.
 	TrashBytes           int64 `json:"trash_bytes,omitempty"`
 	DistinctBytes        int64 `json:"distinct_bytes"`

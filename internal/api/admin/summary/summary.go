@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // ListFigures returns the figures of status in display order. It ignores status.Summary.
@@ -28,7 +29,7 @@ func ListFigures(status *schema.Status) []schema.Figure {
 			Name: "repair", Label: "Repair", Value: formatQueue(status.RepairQueuedCount),
 			Note: formatSize(status.RepairCopiedBytes) + " copied since the nodes started",
 		},
-		describeVersions(status.Nodes))
+		describeVersions(status))
 }
 
 func describeTolerance(redundancy *schema.Redundancy) schema.Figure {
@@ -55,9 +56,9 @@ func describeScheme(redundancy *schema.Redundancy) schema.Figure {
 	return figure
 }
 
-func describeVersions(nodes []schema.Node) schema.Figure {
+func describeVersions(status *schema.Status) schema.Figure {
 	nodeCounts := map[string]int{}
-	for _, node := range nodes {
+	for _, node := range status.Nodes {
 		nodeCounts[cmp.Or(node.Version, "unknown")]++
 	}
 	versions := slices.Sorted(maps.Keys(nodeCounts))
@@ -66,7 +67,11 @@ func describeVersions(nodes []schema.Node) schema.Figure {
 			versions[index] = fmt.Sprintf("%s on %s", version, english.Plural(nodeCounts[version], "node", ""))
 		}
 	}
-	return schema.Figure{Name: "version", Label: "Version", Value: strings.Join(versions, ", ")}
+	figure := schema.Figure{Name: "version", Label: "Version", Value: strings.Join(versions, ", ")}
+	if status.ClusterVersion == int(core.MinVersion) {
+		figure.Note = "the upgrade is not finalized; see `dedupvol upgrade status`"
+	}
+	return figure
 }
 
 func appendNote(figure *schema.Figure, text string) {
