@@ -171,3 +171,10 @@ groups:
         annotations:
           summary: A healthy cluster stores half a copy more than any scheme needs.
           action: Run `dedupvol fsck`, and look for orphaned blobs and surplus replicas.
+      - alert: DedupvolRetentionInactive
+        expr: max by (job) (dedupvol_cluster_inactive_retention_rules) > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: A retention rule has deleted nothing for a day, because it is paused or awaits the end of an upgrade.
+          action: Run `dedupvol status`, which names the rules and the command that starts them.

@@ -48,3 +48,14 @@ tests:
       - {series: dedupvol_node_data_free_bytes, values: 10x20}
     alert_rule_test:
       - {alertname: DedupvolSavesRefused, eval_time: 20m, exp_alerts: []}
+  - name: a pause is forgotten only after a day
+    interval: 1m
+    input_series:
+      - {series: dedupvol_cluster_inactive_retention_rules, values: 1x1500}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="DedupvolRetentionInactive", alertstate="firing"})
+        eval_time: 23h
+        exp_samples: []
+      - expr: count(ALERTS{alertname="DedupvolRetentionInactive", alertstate="firing"})
+        eval_time: 25h
+        exp_samples: [{labels: "{}", value: 1}]

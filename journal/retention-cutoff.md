@@ -46,5 +46,6 @@ queries cannot serve either: they report a backup's times as creations.
 An old node still applies the old rule to a prefix whose shards it leads. An item that a new node has restored displaces nothing there by its
 creation, and is kept only by its modification time and its new age.
 
-A row of format 4 has no creation if it has a time of restore, a rank from the trash or an estimate. One case cannot be recognized: a file that
-was restored and then overwritten has its backup's creation. That precedes the restore, so it is still a lower bound of its creation here.
+A row of format 4 has no creation if it has a time of restore, a rank from the trash or an estimate. Two cases cannot be recognized. A file that
+was restored and then overwritten has its backup's creation, and one that was restored with a future time has that of the restore. Both are still
+lower bounds of the path's creation in this cluster.

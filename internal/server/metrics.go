@@ -7,6 +7,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api/admin"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 )
 
@@ -29,6 +30,7 @@ func newCollector(local *node.Node, administration *admin.Handler) prometheus.Co
 		metrics.writeDisks(local.Blobs)
 		if status := administration.GetHeartbeatStatus(); status != nil {
 			metrics.writeCluster(status)
+			metrics.writeRetention(local)
 		}
 	})
 }
@@ -107,6 +109,15 @@ func (w metricWriter) writeCluster(status *schema.Status) {
 	w.writeCounts("cluster_nodes", "Members.", "liveness", nodes)
 	w.writeCounts("cluster_shards", "Shards.", "kind", shards)
 	w.writeCounts("cluster_problems", "Problems that the status lists.", "code", problems)
+}
+
+func (w metricWriter) writeRetention(local *node.Node) {
+	version := local.Endpoint.Versions().GetActive()
+	inactive := local.Mirror.ListPolicies().Select(func(policy *core.Policy) bool {
+		return policy.HasRetention() && !policy.IsRuleActive(version)
+	})
+	w.writeGauge("cluster_inactive_retention_rules", "Rules that are paused, or await the end of an upgrade.",
+		int64(len(inactive)), nil)
 }
 
 func (w metricWriter) writeRedundancy(status *schema.Redundancy) {

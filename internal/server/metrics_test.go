@@ -25,7 +25,10 @@ func TestAlertRulesUseExportedMetricsAndLabels(t *testing.T) {
 		time.Sleep(time.Second) // for the disk
 		c := newCaller(t, cluster.Nodes[0], cluster.RootToken, slog.DiscardHandler)
 		c.requireSuccess("GET /v1/status", "")
+		c.requireSuccess("PUT /v1/retention?prefix=active/&max_age=1d", "")
+		c.requireSuccess("PUT /v1/retention?prefix=paused/&max_age=1d&paused=true", "")
 		exported := c.requireSuccess("GET /-/metrics", "")
+		require.Contains(t, exported, "\ndedupvol_cluster_inactive_retention_rules 1\n")
 
 		rules, err := os.ReadFile("../../deploy/alerts.yaml")
 		require.NoError(t, err)

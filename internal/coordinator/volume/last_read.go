@@ -91,8 +91,8 @@ func (v *Volume) sendReads(ctx context.Context, paths []core.Path) []error {
 		}
 	}
 	if len(ownPaths) > 0 { // Other readers wait for these records, even if this one disconnects.
-		for rank, err := range v.namespace.RecordReads(context.WithoutCancel(ctx), ownPaths) {
-			v.readRecords.finishRecord(ownPaths[rank], ownRecords[rank], err)
+		for index, err := range v.namespace.RecordReads(context.WithoutCancel(ctx), ownPaths) {
+			v.readRecords.finishRecord(ownPaths[index], ownRecords[index], err)
 		}
 	}
 	errs := make([]error, len(paths))
