@@ -129,3 +129,17 @@ func TestShardNearTheBusyRateStaysBusy(t *testing.T) {
 	}
 	require.Equal(t, []bool{false, true, true, true, false, false}, states)
 }
+
+func TestShardRelocatesOnlyFromAboveTheLoadLimit(t *testing.T) {
+	const usualCount = 100
+	for count, expected := range map[int]bool{maxLoadPercent: false, maxLoadPercent + 5: true} {
+		p := splitShards(t, minGroupedHostCount, 8, 1, true)[0]
+		for node := range p.members {
+			p.competingCounts[node] = usualCount
+		}
+		for _, node := range p.listNodes() {
+			p.competingCounts[node] = count
+		}
+		require.Equal(t, expected, p.planAction().operation == addLearner, "%d replicas", count)
+	}
+}
