@@ -211,7 +211,7 @@ func TestDeletedContentDoesNotReduceTheSavedSpace(t *testing.T) {
 		f.saveFile("c", "larger and unshared")
 		require.NoError(t, f.Nodes[0].Volume.Delete(t.Context(), volume.DeleteRequest{Path: "c"}))
 		for _, expected := range []int{len("larger and unshared"), 0} {
-			time.Sleep(3 * time.Second)
+			time.Sleep(7 * time.Second) // The acquisition, its acknowledgement and the release are gathered in turn.
 			status := fetchJSON[schema.Status](f, "GET /v1/status")
 			require.EqualValues(t, expected, status.ReclaimableBytes)
 			require.EqualValues(t, len("shared"), status.LogicalBytes-status.DistinctBytes+status.ReclaimableBytes)

@@ -123,7 +123,7 @@ func TestNewContentGetsItsFinalScheme(t *testing.T) {
 		})
 		time.Sleep(10 * time.Second) // The count is an estimate while the balancer moves the first leaders.
 		f.saveSamples()
-		time.Sleep(300 * time.Millisecond)
+		time.Sleep(800 * time.Millisecond) // The index gets the refs, and no encoding is due yet.
 		expected := schema.Redundancy{
 			EncodingQueuedCount: 2, Scheme: "rs(4,2)", ZoneCount: 1,
 			ToleratedHostFailures: 2, ConvergedToleratedHostFailures: 2, ExpectedToleratedHostFailures: 2,
