@@ -67,10 +67,10 @@ start_cluster() {
   (umask 077 && declare -p DEDUPVOL{,_SECRET,_TOKEN,_ENDPOINTS} BENCH MACHINES MACHINE_INDEX DATA_ROOT BASE_PORT >"$directory/env")
 }
 
-# wait_until_quiet PATTERN SECONDS TIMEOUT returns once the logs have gained at most two matching lines in SECONDS.
+# wait_until_quiet PATTERN SECONDS TIMEOUT returns once the logs have gained hardly any matching lines in SECONDS.
 wait_until_quiet() {
   local counts=() deadline=$((SECONDS + $3))
-  until ((${#counts[@]} > $2 && counts[-1] - counts[-1 - $2] <= 2 || SECONDS > deadline)); do
+  until ((${#counts[@]} > $2 && counts[-1] - counts[-1 - $2] <= shard_count / 200 || SECONDS > deadline)); do
     sleep 1
     counts+=("$(cat "$directory"/*.log | grep -cE "$1" || true)")
   done

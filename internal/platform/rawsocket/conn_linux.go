@@ -28,6 +28,7 @@ type transfer struct {
 	// attempt is called whenever the socket may be ready, until it returns true.
 	attempt func(fd uintptr) bool
 	buffer  []byte
+	mayWait bool
 	count   int
 	errno   syscall.Errno
 }
@@ -61,14 +62,14 @@ func (t *transfer) attemptWrite(fd uintptr) (isDone bool) {
 	for t.errno = 0; t.errno == 0 && t.count < len(t.buffer); {
 		t.callKernel(syscall.SYS_WRITE, fd)
 	}
-	return t.errno != syscall.EAGAIN
+	return t.errno != syscall.EAGAIN || !t.mayWait
 }
 
 // runTransfer returns the errors that package net would, which net/http tells apart by their operation.
-func (c *Conn) runTransfer(t *transfer, operation string, buffer []byte) (int, error) {
+func (c *Conn) runTransfer(t *transfer, operation string, buffer []byte, mayWait bool) (int, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.buffer, t.count, t.errno = buffer, 0, 0
+	t.buffer, t.mayWait, t.count, t.errno = buffer, mayWait, 0, 0
 	var err error
 	if t == &c.reader {
 		err = c.raw.Read(t.attempt)
@@ -78,7 +79,7 @@ func (c *Conn) runTransfer(t *transfer, operation string, buffer []byte) (int, e
 	t.buffer = nil
 	if failure, ok := errors.AsType[*net.OpError](err); ok {
 		failure.Op = operation
-	} else if err == nil && t.errno != 0 {
+	} else if err == nil && t.errno != 0 && t.errno != syscall.EAGAIN {
 		err = &net.OpError{
 			Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(),
 			Err: os.NewSyscallError(operation, t.errno),
@@ -91,7 +92,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 || len(buffer) > maxRawBytes {
 		return c.TCPConn.Read(buffer)
 	}
-	count, err := c.runTransfer(&c.reader, "read", buffer)
+	count, err := c.runTransfer(&c.reader, "read", buffer, true)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -102,5 +103,10 @@ func (c *Conn) Write(data []byte) (int, error) {
 	if len(data) > maxRawBytes {
 		return c.TCPConn.Write(data)
 	}
-	return c.runTransfer(&c.writer, "write", data)
+	return c.runTransfer(&c.writer, "write", data, true)
+}
+
+// TryWrite writes as much of data as the socket takes at once. It must not be called during a Write.
+func (c *Conn) TryWrite(data []byte) (int, error) {
+	return c.runTransfer(&c.writer, "write", data, false)
 }

@@ -10,3 +10,6 @@ type Conn struct{ *net.TCPConn }
 
 // Wrap takes ownership of tcp.
 func Wrap(tcp *net.TCPConn) *Conn { return &Conn{tcp} }
+
+// TryWrite writes nothing.
+func (*Conn) TryWrite([]byte) (int, error) { return 0, nil }

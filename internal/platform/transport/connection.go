@@ -70,7 +70,7 @@ type connection struct {
 	// close closes the socket, which unblocks the reader and the writer. It never blocks.
 	close      func()
 	recordSize int
-	// record is nil outside writeFrames.
+	// record is nil outside bufferFrames.
 	record []byte
 	header [headerSize]byte
 }
@@ -103,13 +103,22 @@ func (c *connection) configureForLink() {
 
 // writeFrames sends frames in as few TLS records and system calls as possible.
 func (c *connection) writeFrames(frames ...frame) error {
+	if len(frames) > 0 {
+		if err := c.bufferFrames(frames...); err != nil {
+			return err
+		}
+	}
+	return c.socket.flushBuffer(0)
+}
+
+// bufferFrames encrypts frames. It blocks only if the socket's buffer reaches socketBufferSize.
+func (c *connection) bufferFrames(frames ...frame) error {
 	buffer := recordBuffers.Get().(*[streamRecordSize]byte)
 	c.record = buffer[:0]
 	defer func() {
 		c.record = nil
 		recordBuffers.Put(buffer)
 	}()
-	c.socket.isBatching.Store(true)
 	for _, f := range frames {
 		counters.PeerFrames.WithLabelValues(frameTypeNames[f.frameType]).Inc()
 		header := [headerSize]byte{byte(f.frameType)}
@@ -122,7 +131,6 @@ func (c *connection) writeFrames(frames ...frame) error {
 			return err
 		}
 	}
-	c.socket.isBatching.Store(false)
 	_, err := c.tls.Write(c.record)
 	return err
 }
@@ -135,6 +143,9 @@ func (c *connection) appendBytes(data []byte) error {
 			record = append(c.record, record...)
 		}
 		if _, err := c.tls.Write(record); err != nil {
+			return err
+		}
+		if err := c.socket.flushBuffer(socketBufferSize); err != nil {
 			return err
 		}
 		c.record, data = c.record[:0], data[free:]

@@ -45,8 +45,11 @@ type link struct {
 	linkEnd
 	// connected is closed after a successful handshake.
 	connected chan struct{}
-	// lastRead is updated when the link becomes dormant, and nil before.
+	// lastRead is updated before the link becomes dormant, and nil before the first time.
 	lastRead atomic.Pointer[readSample]
+	// silentIntervals have passed since the socket's readCount became lastReadCount. The monitor owns both.
+	silentIntervals int
+	lastReadCount   uint64
 
 	mu      sync.Mutex
 	lastTag uint64
@@ -79,7 +82,6 @@ func (t *Transport) callOnLink(ctx context.Context, address string, l *link, req
 	if err != nil {
 		return nil, newNotSentError(ctx, address, err)
 	}
-	t.activateLink(l)
 	select {
 	case response, ok := <-result:
 		if !ok {
@@ -99,8 +101,8 @@ func (t *Transport) Send(address string, message []byte) {
 		return
 	}
 	l := t.getLink(address)
-	l.queue.enqueueFrame(frame{frameType: frameMessage, payload: message}, messageQueueLimit)
-	t.activateLink(l)
+	l.activate()
+	l.sendFrame(frame{frameType: frameMessage, payload: message}, messageQueueLimit)
 }
 
 func (t *Transport) getLink(address string) *link {
@@ -109,7 +111,7 @@ func (t *Transport) getLink(address string) *link {
 	l := t.links[address]
 	if l == nil || l.ctx.Err() != nil || t.retireIfOutdated(l) {
 		l = &link{connected: make(chan struct{}), pending: map[uint64]chan []byte{}}
-		l.queue, l.idleTimeout = newSendQueue(), linkIdleTimeout
+		l.transport, l.checkPeer, l.idleTimeout = t, l.checkSilence, linkIdleTimeout
 		l.ctx, l.cancel = context.WithCancelCause(t.ctx)
 		if t.ctx.Err() == nil {
 			t.links[address] = l
@@ -125,10 +127,8 @@ func (t *Transport) runLink(address string, l *link) {
 	if conn, err := t.openConnection(l.ctx, address, linkProtocol); err != nil {
 		l.cancel(err)
 	} else {
-		l.conn = conn
-		conn.configureForLink()
+		l.attachConnection(conn)
 		close(l.connected)
-		context.AfterFunc(l.ctx, conn.close)
 		l.cancel(l.readResponses(conn))
 	}
 	t.config.Logger.Debug("peer connection ended", "address", address, "cause", context.Cause(l.ctx))
@@ -147,54 +147,37 @@ func (t *Transport) runLink(address string, l *link) {
 	}
 }
 
-// activateLink must follow every frame that is queued on l.
-func (t *Transport) activateLink(l *link) {
-	if !l.markUsed() {
-		return
+// activate is markUsed for a client.
+func (l *link) activate() {
+	if l.markUsed() && l.mayBeStale() {
+		l.transport.workers.submitTask(l.verifyConnection)
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.ctx.Err() != nil {
-		return
-	}
-	if l.mayBeStale() {
-		t.goroutines.Go(l.verifyConnection)
-	}
-	t.goroutines.Go(l.runActivePeriod)
 }
 
-// runActivePeriod ends l if its peer becomes silent.
-func (l *link) runActivePeriod() {
-	select {
-	case <-l.connected:
-	case <-l.ctx.Done():
-		return
-	}
-	s := &l.conn.socket
-	silentIntervals, lastReadCount := 0, s.readCount.Load()
-	l.runUntilDormant(func(isInUse bool) bool {
-		l.mu.Lock()
-		hasPending := len(l.pending) > 0
-		l.mu.Unlock()
-		isAwaited := isInUse || hasPending || silentIntervals >= silentIntervalsToPing
-		if readCount := s.readCount.Load(); readCount != lastReadCount || !isAwaited {
-			silentIntervals, lastReadCount = 0, readCount
-			return hasPending
-		}
-		switch silentIntervals++; silentIntervals {
+// checkSilence ends l if its peer has become silent.
+func (l *link) checkSilence(isInUse bool) (hasOutstanding bool) {
+	l.mu.Lock()
+	hasPending := len(l.pending) > 0
+	l.mu.Unlock()
+	readCount := l.conn.socket.readCount.Load()
+	isAwaited := isInUse || hasPending || l.silentIntervals >= silentIntervalsToPing
+	if readCount == l.lastReadCount && isAwaited {
+		switch l.silentIntervals++; l.silentIntervals {
 		case silentIntervalsToPing:
 			l.sendPing()
 		case silentIntervalLimit:
 			l.cancel(errPeerSilent)
 		}
 		return true
-	})
-	if last := l.lastRead.Load(); last == nil || last.readCount != s.readCount.Load() {
-		l.lastRead.Store(&readSample{time: time.Now(), readCount: s.readCount.Load()})
 	}
+	l.silentIntervals, l.lastReadCount = 0, readCount
+	if last := l.lastRead.Load(); !isInUse && !hasPending && (last == nil || last.readCount != readCount) {
+		l.lastRead.Store(&readSample{time: time.Now(), readCount: readCount})
+	}
+	return hasPending
 }
 
-func (l *link) sendPing() { l.queue.enqueueFrame(frame{frameType: frameKeepalive}, callQueueLimit) }
+func (l *link) sendPing() { l.sendFrame(frame{frameType: frameKeepalive}, callQueueLimit) }
 
 func (l *link) mayBeStale() bool {
 	last := l.lastRead.Load()
@@ -211,7 +194,7 @@ func (l *link) verifyConnection() {
 	}
 }
 
-// sendRequest queues request once the link is connected. After an error it will never be sent.
+// sendRequest sends request once the link is connected. After an error it will never be sent.
 func (l *link) sendRequest(ctx context.Context, request []byte, result chan []byte) (tag uint64, err error) {
 	select {
 	case <-l.connected: // The common case avoids the cost of a full select.
@@ -223,16 +206,20 @@ func (l *link) sendRequest(ctx context.Context, request []byte, result chan []by
 		}
 	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if err := errors.Join(ctx.Err(), context.Cause(l.ctx), checkFrameSize(len(request))); err != nil {
+	if err = errors.Join(ctx.Err(), context.Cause(l.ctx), checkFrameSize(len(request))); err == nil {
+		l.lastTag++
+		tag, l.pending[l.lastTag] = l.lastTag, result
+	}
+	l.mu.Unlock()
+	if err != nil {
 		return 0, err
 	}
-	l.lastTag++
-	if !l.queue.enqueueFrame(frame{frameRequest, l.lastTag, request}, callQueueLimit) {
+	l.activate()
+	if !l.sendFrame(frame{frameRequest, tag, request}, callQueueLimit) {
+		l.takePending(tag)
 		return 0, errQueueFull
 	}
-	l.pending[l.lastTag] = result
-	return l.lastTag, nil
+	return tag, nil
 }
 
 // takePending returns nil if the call has already ended.

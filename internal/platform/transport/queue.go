@@ -1,61 +1,87 @@
 package transport
 
 import (
-	"context"
 	"runtime"
 	"sync"
+	"time"
 )
 
-// sendQueue hands frames from many goroutines to the one that writes a link.
-type sendQueue struct {
-	wakeup chan struct{}
+const (
+	// A sender writes its frame itself if the link has been idle for minDirectInterval, which spares it the wait for a
+	// writer to be scheduled. On a busier link, a writer batches the frames. See journal/request-cost.md.
+	minDirectInterval = time.Millisecond
+	// maxDirectSize keeps the frame below socketBufferSize, from which on a write may block.
+	maxDirectSize = socketBufferSize / 2
+)
 
+// sendQueue holds the frames that wait for the writer of a link.
+type sendQueue struct {
 	mu        sync.Mutex
 	frames    []frame
 	byteCount int
+	// isIdle means that the connection is established, and that nobody writes to it. Whoever clears it becomes the
+	// writer, until releaseWriter succeeds. After a failed write it stays cleared.
+	isIdle    bool
+	idleSince time.Time
 }
 
-func newSendQueue() *sendQueue { return &sendQueue{wakeup: make(chan struct{}, 1)} }
-
-// enqueueFrame adds f unless more than byteLimit bytes are waiting. It never blocks.
-func (q *sendQueue) enqueueFrame(f frame, byteLimit int) bool {
+// sendFrame writes or queues f, unless more than byteLimit bytes are waiting. It never blocks.
+func (e *linkEnd) sendFrame(f frame, byteLimit int) bool {
+	q := &e.queue
 	q.mu.Lock()
-	wasEmpty, hasCapacity := len(q.frames) == 0, q.byteCount <= byteLimit
-	if hasCapacity {
+	if q.byteCount > byteLimit {
+		q.mu.Unlock()
+		return false
+	}
+	isWriter := q.isIdle
+	isDirect := isWriter && len(f.payload) <= maxDirectSize && time.Since(q.idleSince) >= minDirectInterval
+	if q.isIdle = false; !isDirect {
 		q.frames = append(q.frames, f)
 		q.byteCount += headerSize + len(f.payload)
 	}
 	q.mu.Unlock()
-	if wasEmpty {
-		q.wakeup <- struct{}{} // The writer takes the previous signal before it empties the queue.
+	if isDirect {
+		if err := e.conn.bufferFrames(f); err != nil {
+			e.cancel(err)
+			return true
+		}
+		isWriter = !e.conn.socket.tryFlush() || !q.releaseWriter()
 	}
-	return hasCapacity
+	if isWriter {
+		e.transport.workers.submitTask(e.writeBatches)
+	}
+	return true
 }
 
-func (q *sendQueue) isEmpty() bool {
+// releaseWriter fails if a frame is waiting.
+func (q *sendQueue) releaseWriter() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return len(q.frames) == 0
+	q.isIdle, q.idleSince = len(q.frames) == 0, time.Now()
+	return q.isIdle
 }
 
-// writeBatches writes the queued frames to conn until ctx ends or a write fails.
-func (q *sendQueue) writeBatches(ctx context.Context, conn *connection) error {
-	var batch []frame
-	for {
-		select {
-		case <-q.wakeup:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+func (q *sendQueue) hasWriter() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return !q.isIdle
+}
+
+// writeBatches writes what a sender has left in the socket's buffer, and then the queue until that is empty.
+func (e *linkEnd) writeBatches() {
+	for q := &e.queue; ; {
 		// The scheduler runs a woken goroutine before all others, which would make every batch
 		// one frame long. Yielding lets runnable senders go first; with none it returns at once.
 		runtime.Gosched()
 		q.mu.Lock()
-		batch, q.frames, q.byteCount = q.frames, batch[:0], 0
+		e.batch, q.frames, q.byteCount = q.frames, e.batch[:0], 0
 		q.mu.Unlock()
-		if err := conn.writeFrames(batch...); err != nil {
-			return err
+		if err := e.conn.writeFrames(e.batch...); err != nil {
+			e.cancel(err)
+			return
 		}
-		clear(batch)
+		if clear(e.batch); q.releaseWriter() {
+			return
+		}
 	}
 }

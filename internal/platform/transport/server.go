@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -17,7 +16,6 @@ import (
 const (
 	// acceptRetryDelay follows a failed accept, which usually means too many open files.
 	acceptRetryDelay = 500 * time.Millisecond
-	maxIdleWorkers   = 128
 	// plainTextResponse answers a connection without TLS, which is usually an HTTP client's.
 	plainTextResponse = "HTTP/1.0 400 This is a peer port; use the node's --listen port\r\nContent-Length: 0\r\n\r\n"
 )
@@ -25,9 +23,6 @@ const (
 type server struct {
 	*Transport
 	handler rpc.Handler
-	// tasks reaches the idle workers, whose stacks have already grown to what a handler needs.
-	tasks       chan func()
-	idleWorkers atomic.Int64
 }
 
 // Serve passes the traffic of listener to handler, and closes listener. It returns nil after Close.
@@ -41,7 +36,7 @@ func (t *Transport) Serve(listener net.Listener, handler rpc.Handler) error {
 	t.mu.Unlock()
 	defer context.AfterFunc(t.ctx, func() { _ = listener.Close() })()
 
-	s := &server{Transport: t, handler: handler, tasks: make(chan func())}
+	s := &server{Transport: t, handler: handler}
 	for t.ctx.Err() == nil {
 		switch raw, err := listener.Accept(); {
 		case err == nil:
@@ -72,6 +67,7 @@ func (s *server) serveConnection(raw net.Conn) error {
 	if err != nil {
 		return err
 	}
+	conn.socket.isBuffering = true
 	conn.bindKey()
 	switch conn.tls.ConnectionState().NegotiatedProtocol {
 	case linkProtocol:
@@ -84,28 +80,21 @@ func (s *server) serveConnection(raw net.Conn) error {
 
 func (s *server) serveLink(conn *connection) error {
 	// The client closes an idle link first, unless it is unreachable.
-	end := &linkEnd{conn: conn, queue: newSendQueue(), idleTimeout: 2 * linkIdleTimeout}
+	end := &linkEnd{transport: s.Transport, idleTimeout: 2 * linkIdleTimeout}
 	end.ctx, end.cancel = context.WithCancelCause(s.ctx)
-	context.AfterFunc(end.ctx, conn.close)
 	// A ping may wait behind megabytes of frames, so their arrival is acknowledged too.
-	acknowledgeBulk := func(bool) (hasOutstanding bool) {
+	end.checkPeer = func(bool) (hasOutstanding bool) {
 		hasOutstanding = conn.socket.hasGrown.Load() && !conn.socket.wroteLast.Load()
 		if hasOutstanding {
-			end.queue.enqueueFrame(frame{frameType: frameKeepalive}, 0)
+			end.sendFrame(frame{frameType: frameKeepalive}, 0)
 		}
 		return hasOutstanding
 	}
-	activate := func() {
-		if end.markUsed() {
-			s.goroutines.Go(func() { end.runUntilDormant(acknowledgeBulk) })
-		}
-	}
-	conn.configureForLink()
-	conn.socket.onBulkRead = activate
-	activate()
+	conn.socket.onBulkRead = func() { end.markUsed() }
+	end.attachConnection(conn)
 	end.cancel(s.readRequests(conn, func(reply frame) {
-		end.queue.enqueueFrame(reply, math.MaxInt)
-		activate()
+		end.markUsed()
+		end.sendFrame(reply, math.MaxInt)
 	}))
 	return context.Cause(end.ctx)
 }
@@ -120,35 +109,12 @@ func (s *server) readRequests(conn *connection, sendReply func(frame)) error {
 		case f.frameType == frameKeepalive:
 			sendReply(frame{frameType: frameKeepalive})
 		case f.frameType == frameRequest:
-			s.submitTask(func() {
+			s.workers.submitTask(func() {
 				sendReply(frame{frameResponse, f.tag, s.handler.ServeCall(s.ctx, f.payload)})
 			})
 		default:
 			return newFrameTypeError(f)
 		}
-	}
-}
-
-// submitTask runs task on an idle worker, or on a new one. It never blocks.
-func (s *server) submitTask(task func()) {
-	select {
-	case s.tasks <- task:
-	default:
-		s.goroutines.Go(func() { s.runWorker(task) })
-	}
-}
-
-func (s *server) runWorker(task func()) {
-	for task != nil {
-		task()
-		task = nil
-		if s.idleWorkers.Add(1) <= maxIdleWorkers {
-			select {
-			case task = <-s.tasks:
-			case <-s.ctx.Done():
-			}
-		}
-		s.idleWorkers.Add(-1)
 	}
 }
 

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/platform/counters"
+	"github.com/wutong-build/dedupvol/internal/platform/rawsocket"
 )
 
 const (
@@ -32,13 +34,13 @@ type socket struct {
 	hasGrown atomic.Bool
 	// onBulkRead, if not nil, is called whenever bytes have arrived in a grown buffer.
 	onBulkRead func()
+	// isBuffering makes Write leave its bytes in unsent, and so never block. It is set after the handshake.
+	isBuffering bool
+	// unsentMu is needed because crypto/tls may also write while it reads.
+	unsentMu sync.Mutex
 	// unsent is from writeBuffers, or nil.
-	unsent *[]byte
-	// isBatching makes Write leave its bytes in unsent. The first Write after it is cleared
-	// flushes them. Only Write touches unsent, and crypto/tls serializes calls of Write.
-	isBatching atomic.Bool
-	isWriting  atomic.Bool
-	readCount  atomic.Uint64
+	unsent    *[]byte
+	readCount atomic.Uint64
 	// wroteLast is true if nothing has been received since the last write began.
 	wroteLast atomic.Bool
 }
@@ -80,21 +82,64 @@ func (s *socket) shrinkReadBuffer() {
 }
 
 func (s *socket) Write(record []byte) (int, error) {
-	s.wroteLast.Store(true)
+	if !s.isBuffering {
+		return s.Conn.Write(record)
+	}
+	s.unsentMu.Lock()
+	defer s.unsentMu.Unlock()
 	if s.unsent == nil {
 		s.unsent = writeBuffers.Get().(*[]byte)
 	}
 	*s.unsent = append(*s.unsent, record...)
-	if s.isBatching.Load() && len(*s.unsent) < socketBufferSize {
-		return len(record), nil
+	return len(record), nil
+}
+
+// takeUnsent returns nil unless at least minSize bytes are buffered.
+func (s *socket) takeUnsent(minSize int) (unsent *[]byte) {
+	s.unsentMu.Lock()
+	defer s.unsentMu.Unlock()
+	if s.unsent == nil || len(*s.unsent) < minSize {
+		return nil
 	}
+	unsent, s.unsent = s.unsent, nil
+	s.wroteLast.Store(true)
+	return unsent
+}
+
+func releaseWriteBuffer(buffer *[]byte, writtenBytes int) {
 	counters.PeerWrites.Inc()
-	counters.PeerBytes.Add(float64(len(*s.unsent)))
-	s.isWriting.Store(true)
-	_, err := s.Conn.Write(*s.unsent)
-	s.isWriting.Store(false)
-	*s.unsent = (*s.unsent)[:0]
-	writeBuffers.Put(s.unsent)
+	counters.PeerBytes.Add(float64(writtenBytes))
+	*buffer = (*buffer)[:0]
+	writeBuffers.Put(buffer)
+}
+
+// flushBuffer writes the buffered bytes if there are at least minSize.
+func (s *socket) flushBuffer(minSize int) error {
+	unsent := s.takeUnsent(minSize)
+	if unsent == nil {
+		return nil
+	}
+	count, err := s.Conn.Write(*unsent)
+	releaseWriteBuffer(unsent, count)
+	return err
+}
+
+// tryFlush writes what the kernel takes at once, and keeps the rest. It leaves an error to the next flushBuffer.
+func (s *socket) tryFlush() (isFlushed bool) {
+	raw, isRaw := s.Conn.(*rawsocket.Conn)
+	s.unsentMu.Lock()
+	defer s.unsentMu.Unlock()
+	if !isRaw || s.unsent == nil {
+		return false
+	}
+	s.wroteLast.Store(true)
+	count, _ := raw.TryWrite(*s.unsent)
+	if count < len(*s.unsent) {
+		counters.PeerBytes.Add(float64(count))
+		*s.unsent = slices.Delete(*s.unsent, 0, count)
+		return false
+	}
+	releaseWriteBuffer(s.unsent, count)
 	s.unsent = nil
-	return len(record), err
+	return true
 }

@@ -1,6 +1,6 @@
 // Package transport implements rpc.Transport and its server over mutual TLS 1.3.
 //
-// All calls and messages to one peer share one connection, a link, whose writer sends whatever is
+// All calls and messages to one peer share one connection, a link. A busy link sends whatever is
 // queued in one write. Each stream has a connection to itself, taken from a pool, so bulk data
 // never delays a call and TCP alone provides flow control. Connections are dialed on first use. A link
 // then stays open for an hour, because a handshake costs more than a small save, and is silent while unused.
@@ -53,6 +53,8 @@ type Transport struct {
 	cancel context.CancelCauseFunc
 	// goroutines grows from zero only while mu is held and ctx has not ended.
 	goroutines sync.WaitGroup
+	workers    workerPool
+	monitor    linkMonitor
 
 	mu    sync.Mutex
 	links map[string]*link
@@ -83,6 +85,7 @@ func (t *Transport) Close() error {
 	t.cancel(net.ErrClosed)
 	t.mu.Unlock()
 	t.goroutines.Wait()
+	t.workers.close()
 	return nil
 }
 
@@ -103,6 +106,7 @@ func (t *Transport) openConnection(ctx context.Context, address, protocol string
 		}
 		return nil, err
 	}
+	conn.socket.isBuffering = true
 	conn.bindKey()
 	return conn, nil
 }
