@@ -21,6 +21,8 @@ type Machine struct {
 	Measure      func(reader *Reader, key shard.Key, value []byte) shard.Counters
 	// RetainedTables lists further tables whose rows count toward the size of a shard (retained_rows.go).
 	RetainedTables []Table
+	// RowTypes makes the checksums of the replicas exact (checksum.go).
+	RowTypes RowTypes
 	// GetFloorLimit, if not nil, returns the highest floor to which the pruning of results may rise.
 	GetFloorLimit func(ctx context.Context) core.Epoch
 	// MergeSetting, if not nil, runs in a merge with the setting of the absorbed shard, if that has one.
@@ -54,7 +56,8 @@ type Handler struct {
 
 // The codes of the operations that every shard has. A machine's own codes are lower.
 const (
-	codeNeighbor uint8 = 198 + iota
+	CodeChecksum uint8 = 197 + iota
+	codeNeighbor
 	codeSum
 	codePrune
 	codeAcknowledge

@@ -150,7 +150,7 @@ func (c caller[Request, Response]) EncodeCall(header Header, request *Request) *
 // Command is a typed write, ordered by the shard's log.
 type Command[Request, Response any] struct{ caller[Request, Response] }
 
-// NewCommand declares a command. The code is part of the disk format, and below 199.
+// NewCommand declares a command. The code is part of the disk format, and below CodeChecksum.
 func NewCommand[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](
 	kind shard.Kind, code uint8,
 ) Command[Request, Response] {
