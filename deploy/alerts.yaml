@@ -137,6 +137,13 @@ groups:
         annotations:
           summary: An audit found a path without a ref, or a wrong ref count.
           action: Run `dedupvol fsck`, then save again or delete the paths that it lists.
+      - alert: DedupvolReplicasDiverged
+        expr: max by (job) (dedupvol_cluster_problems{code="replicas_diverged"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The replicas of a metadata shard have different rows.
+          action: Follow `dedupvol status`, which names the shard and the nodes. Do not drain such a node while it runs.
       - alert: DedupvolReclamationSuspended
         expr: max by (job) (dedupvol_node_reclamation_suspended) > 0
         labels: {severity: warning}

@@ -14,6 +14,7 @@ func (n *Node) listLeaderTasks() []multiraft.Task {
 		balance.NewTask(n.Mirror, n.Control, n.config.Balance),
 		retention.NewTask(n.Mirror, n.Volume),
 		n.Fsck.NewTask(n.Mirror, n.Control, n.Maintenance),
+		n.Fsck.NewComparisonTask(n.Mirror, n.Maintenance),
 	}
 	if n.config.NewFrontEndTask != nil {
 		tasks = append(tasks, n.config.NewFrontEndTask(n))

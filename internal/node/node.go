@@ -175,8 +175,8 @@ func (n *Node) openServices() (err error) {
 		Router: n.Router, Content: contents, Members: n.Mirror, Logger: c.Logger, BlockSize: n.Blobs.BlockSize(),
 	})
 	n.Fsck = fsck.New(fsck.Config{
-		Fragments: contents.Fragments,
-		Router:    n.Router, Blobs: n.Blobs, Members: n.Mirror, GetTopology: n.Repairer.GetTopology,
+		Fragments: contents.Fragments, Control: n.Control, Logger: c.Logger,
+		Router: n.Router, Blobs: n.Blobs, Members: n.Mirror, GetTopology: n.Repairer.GetTopology,
 	})
 	n.addCloser(n.Fsck.Close)
 

@@ -26,6 +26,7 @@ const (
 func (b *statusBuilder) diagnoseProblems() {
 	silentZones := b.diagnoseZones()
 	b.diagnoseShards()
+	b.diagnoseDivergences()
 	b.diagnoseContent()
 	b.diagnosePlacement()
 	b.diagnoseLinks()

@@ -100,6 +100,7 @@ type statusBuilder struct {
 	leaderless     []shard.Descriptor
 	degradedCount  int
 	misplacedCount int
+	divergences    []control.Divergence
 	// damage describes the keys that audits have found inconsistent.
 	damage             []string
 	hasDegradedContent bool
@@ -243,6 +244,7 @@ func (b *statusBuilder) addConditions(host string, usage *control.Usage) {
 }
 
 func (b *statusBuilder) addDamage() {
+	b.divergences = b.mirror.ListDivergences()
 	for _, path := range b.mirror.ListDamage(shard.Namespace) {
 		b.damage = append(b.damage, fmt.Sprintf("path %q has no ref", path))
 	}

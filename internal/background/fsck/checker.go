@@ -1,21 +1,25 @@
 // Package fsck audits a running cluster. It follows every pointer of the protocol in both
 // directions (link and ref, ref and entry, entry and blob), page by page, so its memory does not
-// grow with the data.
+// grow with the data. It also compares the checksums of each shard's replicas (replicas.go).
 //
-// A run only marks damaged blobs as corrupt, as a failed read does, and may request the repair of missing ones.
-// Shard leaders also audit the metadata by themselves (task.go).
+// A run only marks damaged blobs as corrupt, as a failed read does, records which replicas differ, and may request the
+// repair of missing blobs. Shard leaders also audit the metadata by themselves (task.go, replica_task.go).
 package fsck
 
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
+	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
@@ -30,6 +34,8 @@ type Config struct {
 	Members     core.Membership
 	GetTopology func() *redundancy.Topology
 	Fragments   *fragment.Client
+	Control     *control.Service
+	Logger      *slog.Logger
 }
 
 // Checker runs audits, and answers those that other nodes run.
@@ -38,6 +44,8 @@ type Checker struct {
 	namespace namespace.Client
 	index     *index.Client
 	group     *core.Group
+	// finalizedAt is nil unless this process has seen the finalization of an upgrade.
+	finalizedAt atomic.Pointer[time.Time]
 }
 
 var errShardUnavailable = fmt.Errorf("%w: a shard did not answer", core.ErrUnavailable)
@@ -50,6 +58,7 @@ func New(config Config) *Checker {
 	}
 	auditMethod.Handle(config.Router.Endpoint(), core.GuardHandler(c.group, c.serveAudit))
 	presenceMethod.Handle(config.Router.Endpoint(), core.GuardHandler(c.group, c.servePresence))
+	c.watchFinalization()
 	return c
 }
 
@@ -71,7 +80,8 @@ func (c *Checker) RunAndRepair(ctx context.Context, verifyBytes bool) (*Report, 
 func (c *Checker) runAudit(ctx context.Context, a *audit) (*Report, error) {
 	a.Checker, a.report = c, &Report{Problems: map[string]Finding{}}
 	a.isAsked, a.isReachable = map[core.NodeID]bool{}, map[core.NodeID]bool{}
-	for _, check := range []func(context.Context) error{a.checkNodes, a.checkLinks, a.checkEntries, a.checkBacklog} {
+	checks := []func(context.Context) error{a.checkNodes, a.checkReplicas, a.checkLinks, a.checkEntries, a.checkBacklog}
+	for _, check := range checks {
 		if err := check(ctx); err != nil {
 			return nil, fmt.Errorf("fsck: %w", err)
 		}

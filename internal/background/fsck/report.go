@@ -17,6 +17,7 @@ type Problem string
 const (
 	DanglingLinks    Problem = "dangling_links"    // a link whose ref the index lacks
 	WrongRefCounts   Problem = "wrong_ref_counts"  // an entry whose count differs from its refs
+	DivergedReplicas Problem = "diverged_replicas" // a shard whose replicas have different checksums
 	LostEntries      Problem = "lost_entries"      // referenced content with too few reachable blobs
 	UnderReplicated  Problem = "under_replicated"  // fewer blobs on distinct hosts than the scheme has
 	MissingBlobs     Problem = "missing_blobs"     // a listed or cataloged blob that is not intact on disk
@@ -34,6 +35,8 @@ const (
 	MisplacedVoters   Problem = "misplaced_voters"   // a shard whose voters share a host, or a zone without need
 	PendingRefs       Problem = "pending_refs"       // a ref of format 1 that is not resolved yet
 	PendingBlobs      Problem = "pending_blobs"      // a blob that is not sealed or not resolved yet
+	// a shard that did not answer, or whose voter on a reachable node gave no checksum
+	UncomparedReplicas Problem = "uncompared_replicas"
 	// a large blob that has yet to move to a disk, or off a draining one
 	UnmovedBlobs      Problem = "unmoved_blobs"
 	UncompressedBlobs Problem = "uncompressed_blobs" // a blob that awaits compression

@@ -9,6 +9,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
+// GetAuditInterval returns Config.AuditInterval, or its default.
+func (s *Service) GetAuditInterval() time.Duration { return s.config.AuditInterval }
+
 // ScheduleAudits yields whenever an audit is due, until ctx ends. The intervals are random, which spreads a
 // cluster's audits over time. An audit is also due when reclamation resumes after a forced recovery.
 //

@@ -67,6 +67,8 @@ func newFsckCommand() *cli.Command {
 			switch {
 			case err != nil || report.Converged:
 				return err
+			case report.Problems["diverged_replicas"].Count > 0:
+				return errors.New("the replicas of a shard differ; run `dedupvol status` for the remedy")
 			case report.Problems["lost_entries"].Count > 0 || report.Problems["dangling_links"].Count > 0:
 				return errors.New("some files may be unreadable; " +
 					"start any node that is down, and run `dedupvol recover resume` if there are dangling_links, " +

@@ -1493,8 +1493,8 @@ func (z *policyUpdate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Version)
 	if z.Member == nil {
@@ -1539,6 +1539,15 @@ func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.RuleName)
 	o = msgp.AppendBool(o, z.NeverHadRule)
 	o = msgp.AppendString(o, z.PreviousBootID)
+	if z.Divergence == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Divergence.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Divergence")
+			return
+		}
+	}
 	return
 }
 
@@ -1695,6 +1704,25 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Divergence = nil
+		} else {
+			if z.Divergence == nil {
+				z.Divergence = new(Divergence)
+			}
+			bts, err = z.Divergence.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Divergence")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1732,6 +1760,11 @@ func (z *record) Msgsize() (s int) {
 		s += z.Policy.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.RuleName) + msgp.BoolSize + msgp.StringPrefixSize + len(z.PreviousBootID)
+	if z.Divergence == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Divergence.Msgsize()
+	}
 	return
 }
 

@@ -49,6 +49,7 @@ type record struct {
 	NeverHadRule bool
 	// PreviousBootID is the boot ID that Member has last replaced by a registration of its own.
 	PreviousBootID string
+	Divergence     *Divergence
 }
 
 // DirectoryEntry is what the leader of a shard has published about it.

@@ -35,7 +35,10 @@ var (
 
 // NewMachine returns the control state machine, whose leader receives the heartbeats and runs tasks.
 func (s *Service) NewMachine(tasks ...multiraft.Task) multiraft.HostedMachine {
-	machine := &fsm.Machine{Kind: shard.Control}
+	machine := &fsm.Machine{
+		Kind:     shard.Control,
+		RowTypes: fsm.RowTypes{recordTable: &record{}, versionTable: &record{}, silenceRow.Table: &silenceList{}},
+	}
 	handleCommand(machine, registerFormat1Command, applyRegisterFormat1)
 	handleCommand(machine, registerFormat3Command, applyRegisterFormat3)
 	handleCommand(machine, registerCommand, applyRegister)

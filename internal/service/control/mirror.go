@@ -59,6 +59,7 @@ type view struct {
 	members, presentMembers []core.Member
 	policies                core.Policies
 	policyVersion           core.PolicyVersion
+	divergences             []Divergence
 	// replaced is closed when any record changes, and membersChanged when a member does.
 	replaced       chan struct{}
 	membersChanged chan struct{}
@@ -185,6 +186,9 @@ func (m *Mirror) publishView(position cursor, records []record) {
 		next.policies = collectValues(next, func(r *record) *core.Policy { return r.Policy })
 		next.policyVersion = policyVersion
 		slices.SortFunc(next.policies, func(a, b core.Policy) int { return cmp.Compare(a.Prefix, b.Prefix) })
+	}
+	if isReset || hasDivergenceRecord(records) {
+		next.divergences = collectValues(next, func(r *record) *Divergence { return r.Divergence })
 	}
 	if hasMemberChange {
 		next.members = collectValues(next, func(r *record) *core.Member { return r.Member })

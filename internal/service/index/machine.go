@@ -33,6 +33,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	sums := &sumCaches{}
 	machine := &fsm.Machine{
 		Kind: shard.Index, PrimaryTable: entryTable,
+		RowTypes:      fsm.RowTypes{entryTable: &Entry{}, fsm.SettingTable: &retiredNodes{}},
 		GetFloorLimit: config.Watermark.RaiseToDueEpoch,
 		Measure: func(reader *fsm.Reader, _ shard.Key, value []byte) shard.Counters {
 			var entry Entry

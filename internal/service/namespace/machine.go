@@ -33,6 +33,10 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	machine := &fsm.Machine{
 		Kind: shard.Namespace, PrimaryTable: linkTable, MergeSetting: mergeProtections,
 		RetainedTables: []fsm.Table{trashTable},
+		RowTypes: fsm.RowTypes{
+			linkTable: &core.File{}, acquisitionTable: &Acquisition{}, trashTable: &TrashedFile{},
+			fsm.SettingTable: &shardSetting{},
+		},
 		Measure: func(reader *fsm.Reader, key shard.Key, value []byte) shard.Counters {
 			return measureLink(new(decodeLink(reader, key, value)))
 		},

@@ -126,6 +126,7 @@ func Open(config Config) (*Store, error) {
 		machine.RegisterBuiltins()
 		s.machines[machine.Kind] = machine
 	}
+	s.registerChecksums()
 	s.group.Go(s.writer.runWriteLoop)
 	err := errors.Join(config.FS.RemoveAll(config.SnapshotDirectory),
 		config.FS.MkdirAll(config.SnapshotDirectory, 0o700))

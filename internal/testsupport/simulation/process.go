@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -61,7 +62,8 @@ func (i *instance) startProcess() {
 	i.process, p.OnPanic = p, p.handlePanic
 	config := i.tunables
 	config.FS, config.Directory = i.disk.mount(p), dataDirectory
-	config.Transport, config.OnFatal, config.Logger = p, p.handleFatalError, i.logger.With("at", i.name)
+	config.Transport, config.OnFatal = p, p.handleFatalError
+	config.Logger = slog.New(divergenceHandler{i.logger.Handler(), i.simulation}).With("at", i.name)
 	config.Address, config.Host, config.Zone = i.address, i.machine.host, i.machine.zone
 	config.Clock = func() time.Time { return time.Now().Add(i.machine.clockOffset) }
 	config.Shard.Tasks, config.Shard.NewObserver = []multiraft.Task{p.recordLeadership}, i.newObserver
