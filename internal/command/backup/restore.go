@@ -42,9 +42,9 @@ type restorer struct {
 	mode    RestoreMode
 	isAdmin bool
 	canLink bool
-	// uploaded holds contents that this run has saved.
-	uploaded *lru.Cache[content, struct{}]
-	summary  *Summary
+	// uploaded holds contents that this run has sent, and confirmed those that selectIntact has found intact.
+	uploaded, confirmed *lru.Cache[content, struct{}]
+	summary             *Summary
 	// initialPolicies holds the cluster's policies from before the data.
 	initialPolicies map[policyKind][]policy
 	// result is guarded by job.mu.
@@ -65,6 +65,7 @@ func Restore(
 	r.result.ID = summary.ID
 	r.isAdmin, r.canLink = slices.Contains(grants, "admin"), slices.Contains(grants, "link")
 	r.uploaded, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
+	r.confirmed, _ = lru.New[content, struct{}](recentContentCount)
 	if !r.isAdmin {
 		options.OnWarning(errors.New("retention is not paused and S3 headers are left out, because the token lacks the admin grant"))
 	}

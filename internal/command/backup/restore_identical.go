@@ -64,14 +64,26 @@ func (r *restorer) findIdentical(ctx context.Context, files []*client.File) (ide
 	return identical
 }
 
-// selectIntact is confirmContent for a batch.
+// selectIntact is confirmContent for a batch, but skips the contents that this run has confirmed.
 func (r *restorer) selectIntact(ctx context.Context, identical []identicalFile) []identicalFile {
 	if !r.canLink {
 		return identical
 	}
-	return r.selectByWrite(ctx, identical, client.ErrPrecondition, func(batch *client.Batch, found *identicalFile) {
+	var intact, unconfirmed []identicalFile
+	for _, found := range identical {
+		if r.confirmed.Contains(getContent(found.file)) {
+			intact = append(intact, found)
+		} else {
+			unconfirmed = append(unconfirmed, found)
+		}
+	}
+	confirmed := r.selectByWrite(ctx, unconfirmed, client.ErrPrecondition, func(batch *client.Batch, found *identicalFile) {
 		batch.Link(found.file.Path, found.file.SHA256, r.buildOptions(found.file))
 	})
+	for _, found := range confirmed {
+		r.confirmed.Add(getContent(found.file), struct{}{})
+	}
+	return append(intact, confirmed...)
 }
 
 // renewFiles returns the files whose copy onto themselves has succeeded.
