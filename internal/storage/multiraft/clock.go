@@ -184,6 +184,7 @@ func (r *replica) refreshClockReports(ctx context.Context) bool {
 		return false
 	}
 	// The first majority to answer may include a wrong clock.
+	r.store.deferred.flushSender(r)
 	for start := time.Now(); r.needsFurtherReport() && time.Since(start) < r.store.config.TickInterval; {
 		if !core.Sleep(ctx, reportPollInterval) {
 			return false

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -128,6 +129,7 @@ func (w *logWriter) runWriteLoop() {
 		if len(writes) == 0 {
 			select {
 			case <-w.wake:
+				runtime.Gosched() // The appends of several shards arrive together, and should share an fsync.
 				continue
 			case <-w.store.group.Context().Done():
 				return

@@ -44,6 +44,14 @@ type peer struct {
 	// A zero appendEnd makes trackAppend send the next one.
 	appendEnd    shard.Position
 	appendCommit uint64
+	// sentIndex is the last entry that was on its way to the peer at the leader's last tick or progress check.
+	// deferralTicks counts those at which the next entry was deferred.
+	sentIndex     uint64
+	deferralTicks int
+	// acknowledged is the term and index of the peer's best append response. isSurplus means that this was not needed
+	// for a commit (deferral.go).
+	acknowledged shard.Position
+	isSurplus    bool
 }
 
 func (s *Store) sendMessages(messages ...outboundMessage) {
@@ -113,6 +121,9 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 		if r.needsSnapshot {
 			r.store.requestSnapshot(from.Node, received)
 		}
+		if r.leadership != nil && received.getType() == raftpb.MsgAppResp {
+			r.trackAcknowledgement(received)
+		}
 		r.stepAll([]*raftpb.Message{received.toRaft()})
 		if r.leadership != nil {
 			r.inspectResponse(received)
@@ -159,7 +170,10 @@ func (r *replica) dispatchMessage(raftMessage *raftpb.Message, write *logWrite) 
 	case messageType == raftpb.MsgSnap:
 		r.startSnapshot(shard.ReplicaID(raftMessage.GetTo()))
 	case (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote) && !r.canLead():
-	case messageType == raftpb.MsgApp && !r.trackAppend(raftMessage):
+	case messageType == raftpb.MsgApp:
+		if r.trackAppend(raftMessage) {
+			r.sendAppend(r.encodeMessage(raftMessage))
+		}
 	case messageType == raftpb.MsgVote:
 		// The recovery handshake relies on a candidate remembering the term of every vote it got.
 		write.remote = append(write.remote, r.encodeMessage(raftMessage))
@@ -168,16 +182,15 @@ func (r *replica) dispatchMessage(raftMessage *raftpb.Message, write *logWrite) 
 	}
 }
 
-// trackAppend reports whether an append must be sent. One that only announces a commit need not be,
-// because the next append or heartbeat does so, unless followers have a descriptor change to apply, or are
-// those of control, which their nodes read.
-// Such appends and their responses are half of the messages of a lightly loaded shard.
+// trackAppend reports whether an append must be sent. Raft sends an empty one for each commit, and for each heartbeat
+// response of a follower with appends in flight. The next append or heartbeat has the commit index too, and
+// inspectFollowers lets one repetition pass for each tick. Only followers that have a descriptor change to apply, and
+// those of control, which their nodes read, learn of a commit at once.
 func (r *replica) trackAppend(raftMessage *raftpb.Message) (isNeeded bool) {
 	follower, entryCount := r.getPeer(shard.ReplicaID(raftMessage.GetTo())), uint64(len(raftMessage.GetEntries()))
 	end := shard.Position{Term: raftMessage.GetTerm(), Index: raftMessage.GetIndex() + entryCount}
 	commit := raftMessage.GetCommit()
-	isNeeded = entryCount > 0 || end != follower.appendEnd || commit == follower.appendCommit ||
-		r.leadership == nil || r.machine.Kind == shard.Control ||
+	isNeeded = entryCount > 0 || end != follower.appendEnd || r.leadership == nil || r.machine.Kind == shard.Control ||
 		follower.appendCommit < max(r.leadership.changeIndex, r.leadership.resizeIndex)
 	follower.appendEnd, follower.appendCommit = end, commit
 	return isNeeded

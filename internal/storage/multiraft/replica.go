@@ -253,6 +253,7 @@ func (r *replica) processReady() error {
 		if r.leadership != nil {
 			r.startTasks()
 			r.releaseReads(ready.ReadStates)
+			r.watchCommit()
 		}
 		r.advanceRecovery()
 		r.notifyObserver(write.entries)

@@ -75,6 +75,7 @@ type Store struct {
 	endpoint      *rpc.Endpoint
 	shards        *routing.Map
 	machines      [shard.KindCount]HostedMachine
+	deferred      deferredQueue
 	writer        logWriter
 	limiter       keyLimiter
 	compactor     compactor
@@ -121,6 +122,7 @@ func Open(config Config) (*Store, error) {
 		activated: make(chan struct{}, 1), compactor: compactor{wake: make(chan struct{}, 1), spans: map[shard.ID]fsm.Span{}},
 		limiter: keyLimiter{semaphores: map[shard.Key]keySemaphore{}}, remnantAdded: make(chan struct{}, 1),
 	}
+	s.deferred = deferredQueue{endpoint: s.endpoint, appends: map[core.NodeID][]deferredAppend{}}
 	s.writer = logWriter{store: s, wake: make(chan struct{}, 1)}
 	for _, machine := range config.Machines {
 		machine.RegisterBuiltins()

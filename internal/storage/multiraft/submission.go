@@ -65,6 +65,7 @@ type leadership struct {
 	readSequence uint64
 	// checkedMark is the work that had started at the last tick or progress check.
 	checkedMark progressMark
+	deferral    deferral
 
 	// cancelTasks is nil until the leader has applied an entry of its term.
 	cancelTasks context.CancelFunc
@@ -230,6 +231,7 @@ func (r *replica) endLeadership() {
 		return
 	}
 	r.leadership = nil
+	r.store.deferred.flushSender(r)
 	for _, batch := range l.proposed {
 		finishSubmissions(batch, false)
 	}

@@ -162,17 +162,26 @@ func (r *replica) isResponsive(id shard.ReplicaID) bool {
 // progressMark is the last entry and the last read round that a leader has started.
 type progressMark struct{ index, readSequence uint64 }
 
-// hasCompleted reports whether the leader has released the reads and applied the entries up to mark, and no follower
-// that may be running lacks those entries.
+// hasCompleted reports whether the leader has released the reads and applied the entries up to mark.
 func (r *replica) hasCompleted(mark progressMark) bool {
 	rounds := r.leadership.readRounds
-	isComplete := r.state.Applied.Index >= mark.index && (len(rounds) == 0 || rounds[0].sequence > mark.readSequence)
+	return r.state.Applied.Index >= mark.index && (len(rounds) == 0 || rounds[0].sequence > mark.readSequence)
+}
+
+func (r *replica) mayBeRunning(id shard.ReplicaID) bool {
+	return r.isResponsive(id) || r.store.isAlive(r.findNode(id))
+}
+
+// isOnTime reports whether all that the leader had started at its last check is complete, also on each follower that
+// may be running.
+func (r *replica) isOnTime() bool {
+	isOnTime := r.hasCompleted(r.leadership.checkedMark)
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if follower := shard.ReplicaID(id); progress.Match < mark.index {
-			isComplete = isComplete && !r.isResponsive(follower) && !r.store.isAlive(r.findNode(follower))
+		if follower := shard.ReplicaID(id); progress.Match < r.getPeer(follower).sentIndex {
+			isOnTime = isOnTime && !r.mayBeRunning(follower)
 		}
 	})
-	return isComplete
+	return isOnTime
 }
 
 // checkProgress replaces the tick of an idle leader. Raft needs ticks only to repeat messages and to notice the loss of
@@ -181,7 +190,7 @@ func (r *replica) checkProgress() {
 	switch {
 	case r.leadership == nil:
 		r.awaitsFollowers.Store(false)
-	case r.hasCompleted(r.leadership.checkedMark):
+	case r.isOnTime():
 		r.inspectFollowers()
 	default:
 		coverage.Mark("idle leader ticked for a late follower")
@@ -192,18 +201,21 @@ func (r *replica) checkProgress() {
 // inspectFollowers updates what the leader derives from its followers' progress.
 func (r *replica) inspectFollowers() {
 	l := r.leadership
-	checked := l.checkedMark
-	isOnTime := r.hasCompleted(checked) && r.raft.BasicStatus().LeadTransferee == 0
+	isOnTime := r.isOnTime() && r.raft.BasicStatus().LeadTransferee == 0
 	l.checkedMark = progressMark{index: max(l.lastIndex, r.last.Index), readSequence: l.readSequence}
-	r.awaitsFollowers.Store(!r.hasCompleted(l.checkedMark))
+	isSettled := r.hasCompleted(l.checkedMark)
 	r.replicatedIndex = r.last.Index
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		follower := r.getPeer(shard.ReplicaID(id))
 		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
-		if progress.Match < checked.index {
-			// If a full window of appends was lost, only an empty one gets the rejection that restarts them.
-			r.getPeer(shard.ReplicaID(id)).appendEnd = shard.Position{}
+		if progress.Match < follower.sentIndex || progress.State != tracker.StateReplicate {
+			// If appends were lost, only an empty one may get the rejection that restarts them.
+			follower.appendEnd = shard.Position{}
 		}
+		follower.sentIndex = r.limitDeferral(follower, l.checkedMark.index)
+		isSettled = isSettled && (progress.Match >= l.checkedMark.index || !r.mayBeRunning(shard.ReplicaID(id)))
 	})
+	r.awaitsFollowers.Store(!isSettled)
 	if isOnTime {
 		r.ticksToIdle = max(r.ticksToIdle-1, 0)
 	}
@@ -265,6 +277,7 @@ func (r *replica) awaitFollowers() {
 
 func (r *replica) setIdle(isIdle bool) {
 	if wasIdle := r.isIdle.Swap(isIdle); wasIdle && !isIdle {
+		r.store.deferred.flushSender(r)
 		core.Notify(r.store.activated)
 	}
 }
