@@ -17,6 +17,15 @@ var (
 	PeerDials    = newCounter("peer_dials", "Attempts to open a connection to a peer.", "protocol")
 )
 
+// The counters of the shards.
+var (
+	RaftMessages  = newCounter("raft_messages", "Messages sent between the replicas of shards.", "type")
+	LogEntries    = newCounter("log_entries", "Log entries that the node has proposed as a leader.", "kind")
+	HedgedCommits = newCounter("hedged_commits", "Late commits for which a leader has asked all followers.").WithLabelValues()
+	Elections     = newCounter("elections", "Elections that the node has won.", "cause")
+	Snapshots     = newCounter("snapshots", "Snapshots of the node that a replica has accepted.", "recipient")
+)
+
 // The counters of a file system that WrapFS has returned.
 var (
 	diskSyncs = newCounter("disk_syncs", "Calls of fsync and fdatasync.", "cause")

@@ -50,7 +50,7 @@ func (s *Store) Bootstrap(ctx context.Context, batch *pebble.Batch, splitKeys ma
 		if err != nil {
 			return err
 		}
-		r.postFunction(r.campaignEagerly)
+		r.postFunction(func() { r.campaignEagerly(causeNewShard) })
 	}
 	return nil
 }

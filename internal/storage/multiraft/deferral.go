@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -42,11 +43,10 @@ type deferral struct {
 func (r *replica) sendAppend(outbound outboundMessage) {
 	if r.canDefer(outbound.message) {
 		r.leadership.deferral.lastIndex = outbound.message.getLastIndex()
-		r.store.deferred.addAppend(r, outbound)
-		return
+		r.store.deferred.deferAppend(r, outbound)
+	} else {
+		r.store.deferred.sendAppend(r, outbound)
 	}
-	r.store.deferred.flushNode(outbound.node)
-	r.store.sendMessages(outbound)
 }
 
 func (r *replica) canDefer(sent *message) bool {
@@ -89,6 +89,7 @@ func (r *replica) watchCommit() {
 		d.watchedIndex, d.watchedSince = d.lastIndex, time.Now()
 		d.hedgeTimer = time.AfterFunc(d.computeHedgeDelay(), func() {
 			coverage.Mark("late commit was hedged")
+			counters.HedgedCommits.Inc()
 			r.store.deferred.flushSender(r)
 		})
 	}

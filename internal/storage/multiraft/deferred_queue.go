@@ -34,10 +34,29 @@ func (q *deferredQueue) findAppend(sender *replica, node core.NodeID) *deferredA
 	return &q.appends[node][index]
 }
 
-// addAppend queues an append of sender, and merges it with the previous one.
-func (q *deferredQueue) addAppend(sender *replica, outbound outboundMessage) {
+// deferAppend queues an append of sender.
+func (q *deferredQueue) deferAppend(sender *replica, outbound outboundMessage) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.addLocked(sender, outbound)
+}
+
+// sendAppend sends an append of sender, together with those that are queued for its node.
+func (q *deferredQueue) sendAppend(sender *replica, outbound outboundMessage) {
+	q.mu.Lock()
+	isAlone := len(q.appends[outbound.node]) == 0
+	if !isAlone {
+		q.addLocked(sender, outbound)
+		q.sendLocked(outbound.node)
+	}
+	q.mu.Unlock()
+	if isAlone {
+		sendMessage(q.endpoint, outbound)
+	}
+}
+
+// addLocked merges outbound with the previous append of sender.
+func (q *deferredQueue) addLocked(sender *replica, outbound outboundMessage) {
 	next := outbound.message
 	if queued := q.findAppend(sender, outbound.node); queued != nil {
 		if previous := queued.message; previous.isContinuedBy(next) {
@@ -83,7 +102,7 @@ func (q *deferredQueue) flushSender(sender *replica) {
 func (q *deferredQueue) sendLocked(node core.NodeID) {
 	for _, queued := range q.appends[node] {
 		queued.sender.attachTimes(queued.message)
-		messageMethod.Send(q.endpoint, node, queued.message)
+		sendMessage(q.endpoint, outboundMessage{node, queued.message})
 	}
 	delete(q.appends, node)
 }

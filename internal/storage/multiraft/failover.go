@@ -10,12 +10,14 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // This file replaces a silent leader before the election timeout. A router that misses a reply tells a
-// follower, which tells the others. Each checks the leader's node itself (rpc.SilenceDetector), and
+// follower, which tells the others if its ping is late too. Each checks the leader's node itself (rpc.SilenceDetector), and
 // campaigns if it is silent. Raft ignores a pre-vote while it follows a leader, so the election needs a
 // majority with that verdict. This file only makes Raft forget its leader, campaign and miss messages,
 // which is safe at any time.
@@ -31,17 +33,39 @@ type failover struct {
 	isChecking bool
 	// isYielding means that a better candidate has asked for a pre-vote since this replica last campaigned.
 	isYielding bool
+	// cause is empty unless the replica has campaigned before its timeout, and has not known a leader since.
+	cause electionCause
 }
 
-// awaitSuccessor has the followers check suspect. It returns once another node leads, or after successorTimeout.
+// electionCause is the reason for which a replica has campaigned.
+type electionCause string
+
+const (
+	causeTimeout      electionCause = "timeout"
+	causeSilentLeader electionCause = "silent_leader"
+	causeLostQuorum   electionCause = "lost_quorum"
+	causeHandover     electionCause = "handover"
+	causeNewShard     electionCause = "new_shard"
+	causeRestart      electionCause = "restarted_voter"
+)
+
+// reportElection follows each change of the replica's role or leader.
+func (r *replica) reportElection() {
+	if r.leadership != nil {
+		cause := string(cmp.Or(r.failover.cause, causeTimeout))
+		counters.Elections.WithLabelValues(cause).Inc()
+		r.logger.Info("elected leader", "term", r.hardState.Term, "cause", cause)
+	}
+	if r.leaderID != 0 {
+		r.failover.cause = ""
+	}
+}
+
+// awaitSuccessor has the followers check their leader. It returns once another node than suspect leads, or after successorTimeout.
 func (r *replica) awaitSuccessor(ctx context.Context, suspect core.NodeID) {
 	current := r.view.Load()
-	if current.leader == suspect {
-		r.postFunction(func() {
-			if r.startLeaderCheck() {
-				r.broadcastSignal(signalCheckLeader)
-			}
-		})
+	if !current.isLeader { // The router may have tried a failed follower after the leader.
+		r.postFunction(func() { r.startLeaderCheck(true) })
 	}
 	timeout := time.After(routing.SuccessorTimeout)
 	for ; !current.isLeader && (current.leader == suspect || current.leader == 0); current = r.view.Load() {
@@ -61,19 +85,30 @@ func (r *replica) awaitSuccessor(ctx context.Context, suspect core.NodeID) {
 func (r *replica) checkMissedHeartbeats() {
 	lastMessageTick := r.getPeer(r.leaderID).responsiveUntilTick - electionTicks
 	if r.tickCount >= lastMessageTick+silentTicksToCheck && !r.isIdle.Load() {
-		r.startLeaderCheck()
+		r.broadcastSignal(signalWake) // The leader may be idle, and out of reach of whatever woke this replica.
+		r.startLeaderCheck(false)
 	}
 }
 
-// startLeaderCheck reports whether it has started a check. A follower runs one at a time.
-func (r *replica) startLeaderCheck() bool {
+// startLeaderCheck does nothing while the follower runs another check. With isShared, the other followers check too,
+// unless the leader's node answers in time. That time is zero in a fast cluster, and grows with the latency of calls,
+// because a tenth of those can be late in a busy one.
+func (r *replica) startLeaderCheck(isShared bool) {
 	if r.leaderID == 0 || r.leadership != nil || r.failover.isChecking {
-		return false
+		return
 	}
 	r.failover.isChecking = true
 	silence, node := r.store.endpoint.Silence(), r.findNode(r.leaderID)
-	return r.store.group.Go(func() {
-		silence.CheckSilence(r.ctx, node)
+	shareCheck := func() {
+		if isShared {
+			r.broadcastSignal(signalCheckLeader)
+		}
+	}
+	r.store.group.Go(func() {
+		timer := time.AfterFunc((silence.GetSuspicionDelay()-rpc.SuspicionDelay)/2, shareCheck)
+		if isSilent := silence.CheckSilence(r.ctx, node); timer.Stop() && isSilent {
+			shareCheck()
+		}
 		r.postFunction(func() {
 			r.failover.isChecking = false
 			if r.findNode(r.leaderID) == node && silence.IsSilent(node) {
@@ -87,7 +122,7 @@ func (r *replica) abandonLeader() {
 	coverage.Mark("follower abandoned a silent leader")
 	// A replica that cannot campaign must still vote.
 	r.stepAll([]*raftpb.Message{{Type: raftpb.MsgForgetLeader.Enum()}})
-	r.campaignEagerly()
+	r.campaignEagerly(causeSilentLeader)
 }
 
 // forgetResignedLeader lets a follower grant a pre-vote of its own leader, which has therefore stepped down.
@@ -99,8 +134,8 @@ func (r *replica) forgetResignedLeader(received *message) {
 
 // campaignEagerly repeats its pre-vote on every tick, because the other replicas may not exist yet,
 // or not yet have abandoned the leader.
-func (r *replica) campaignEagerly() {
-	r.eagerUntilTick = r.tickCount + electionTicks
+func (r *replica) campaignEagerly(cause electionCause) {
+	r.eagerUntilTick, r.failover.cause = r.tickCount+electionTicks, cause
 	if r.canLead() {
 		r.startPreVote()
 	}
@@ -165,7 +200,7 @@ func (r *replica) resolveSplitVote(voteRequest *message) {
 		r.postFunction(func() {
 			if isCandidate() {
 				coverage.Mark("split vote was repeated")
-				r.campaignEagerly()
+				r.campaignEagerly(r.failover.cause)
 			}
 		})
 	})

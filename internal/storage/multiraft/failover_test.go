@@ -96,6 +96,35 @@ func TestBusyLeaderIsNotReplaced(t *testing.T) {
 	})
 }
 
+func TestBlockedLeaderIsReplaced(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.incrementCounter("a", 1)
+		c.waitUntilIdle()
+		resume := make(chan struct{})
+		defer close(resume)
+		c.stores[1].listReplicas()[0].postFunction(func() { <-resume })
+		require.Less(c, c.measureIncrement(), (blockedLeaderTicks+2*electionTicks+1)*c.stores[1].config.TickInterval)
+	})
+}
+
+func TestLateCallsOfASlowClusterLeaveTheShardIdle(t *testing.T) {
+	runCluster(t, 5, 5, func(c *testCluster) {
+		c.incrementCounter("a", 1)
+		c.waitUntilIdle()
+		for _, store := range c.stores {
+			for range 5000 {
+				store.endpoint.Silence().RecordCallLatency(20 * time.Millisecond)
+			}
+		}
+		c.network.SetFaults(rpctest.Faults{MinDelay: 10 * time.Millisecond})
+		counts := c.countMessages(func() {
+			require.Greater(c, c.measureIncrement(), rpc.SuspicionDelay)
+			time.Sleep(time.Second)
+		})
+		require.Equal(c, map[core.NodeID]int{1: 4, 2: 1, 3: 1, 4: 1, 5: 1}, counts, "only appends and their responses")
+	})
+}
+
 func TestSplitVoteIsRepeatedBeforeTheElectionTimeout(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		time.Sleep(publicationDelay)

@@ -155,7 +155,7 @@ func (r *replica) discardResponses(id shard.ReplicaID) {
 	status := r.raft.Status()
 	if status.RaftState == raft.StateCandidate || status.Progress[uint64(id)].Match > status.GetCommit() {
 		r.adoptTerm(status.GetTerm() + 1)
-		r.campaignEagerly()
+		r.campaignEagerly(causeRestart)
 	}
 	if r.leadership != nil {
 		r.leadership.failReadRounds()

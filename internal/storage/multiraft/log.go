@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -65,6 +66,9 @@ func (r *replica) appendToLog(write *logWrite, request *raftpb.Message) {
 	}
 	if count := len(write.entries); count > 0 {
 		write.mustSync = true
+		if r.leadership != nil {
+			counters.LogEntries.WithLabelValues(r.machine.Kind.String()).Add(float64(count))
+		}
 		r.last = shard.Position{Term: write.entries[count-1].GetTerm(), Index: write.entries[count-1].GetIndex()}
 	}
 	write.hardState = r.hardState

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -56,8 +57,17 @@ type peer struct {
 
 func (s *Store) sendMessages(messages ...outboundMessage) {
 	for _, outbound := range messages {
-		messageMethod.Send(s.endpoint, outbound.node, outbound.message)
+		sendMessage(s.endpoint, outbound)
 	}
+}
+
+func sendMessage(endpoint *rpc.Endpoint, outbound outboundMessage) {
+	name := "signal"
+	if outbound.message.Signal == 0 {
+		name = raftpb.MessageType_name[outbound.message.Type]
+	}
+	counters.RaftMessages.WithLabelValues(name).Inc()
+	messageMethod.Send(endpoint, outbound.node, outbound.message)
 }
 
 // serveMessage queues a message for its replica, or asks the sender for a snapshot that creates it.
@@ -102,8 +112,7 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 	case received.Signal == signalNeedSnapshot:
 		r.startSnapshot(received.From)
 	case received.Signal == signalCheckLeader:
-		r.markActive()
-		r.startLeaderCheck()
+		r.startLeaderCheck(false)
 	case r.skipHeartbeatResponse(received):
 	case r.admitMessage(received) && r.arbitratePreVote(received):
 		r.trackActivity(received)
@@ -112,7 +121,7 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 			r.replicatedIndex = received.Replicated
 		}
 		if received.getType() == raftpb.MsgTimeoutNow {
-			r.handover = received
+			r.handover, r.failover.cause = received, causeHandover
 		}
 		if received.getType() == raftpb.MsgVote {
 			r.resolveSplitVote(received)
@@ -152,6 +161,7 @@ func (r *replica) inspectResponse(received *message) {
 	switch {
 	case received.getType() == raftpb.MsgAppResp && received.Term > r.leadership.term:
 		// A recovering follower forced a new term. Nobody else is about to campaign.
+		r.failover.cause = causeRestart
 		_ = r.raft.Campaign()
 	case received.getType() == raftpb.MsgHeartbeatResp && r.getPeer(received.From).hasSnapshot:
 		// A heartbeat response carries the sender's durable, committed prefix, which matches the
@@ -214,21 +224,14 @@ func (r *replica) findNode(id shard.ReplicaID) core.NodeID {
 	return 0
 }
 
-func (r *replica) newMessage(to shard.ReplicaID) outboundMessage {
-	sent := &message{
-		Shard: r.id, From: r.state.Self, To: to, Generation: r.state.Descriptor.Generation,
-		IsIdle: r.isIdle.Load(), Replicated: r.replicatedIndex,
-	}
-	r.attachTimes(sent)
-	return outboundMessage{r.findNode(to), sent}
-}
-
+// broadcastSignal may run on any goroutine.
 func (r *replica) broadcastSignal(sent signal) {
-	for _, member := range r.state.Descriptor.Replicas {
-		if member.ID != r.state.Self {
-			outbound := r.newMessage(member.ID)
-			outbound.message.Signal = sent
-			r.store.sendMessages(outbound)
+	current := &r.view.Load().state
+	for _, member := range current.Descriptor.Replicas {
+		if member.ID != current.Self {
+			signaled := &message{Shard: r.id, From: current.Self, To: member.ID, Signal: sent}
+			r.attachTimes(signaled)
+			r.store.sendMessages(outboundMessage{member.Node, signaled})
 		}
 	}
 }
@@ -236,8 +239,11 @@ func (r *replica) broadcastSignal(sent signal) {
 // encodeMessage must not change a field that Raft has set. The commit index of an append, for one, is what keeps
 // a follower from campaigning on a configuration that is two changes behind its log.
 func (r *replica) encodeMessage(source *raftpb.Message) outboundMessage {
-	outbound := r.newMessage(shard.ReplicaID(source.GetTo()))
-	m := outbound.message
+	m := &message{
+		Shard: r.id, From: r.state.Self, To: shard.ReplicaID(source.GetTo()), Generation: r.state.Descriptor.Generation,
+		IsIdle: r.isIdle.Load(), Replicated: r.replicatedIndex,
+	}
+	r.attachTimes(m)
 	m.Type, m.Term, m.Context = int32(source.GetType()), source.GetTerm(), source.GetContext()
 	m.LogTerm, m.Index, m.Commit = source.GetLogTerm(), source.GetIndex(), source.GetCommit()
 	m.Reject, m.RejectHint = source.GetReject(), source.GetRejectHint()
@@ -248,7 +254,7 @@ func (r *replica) encodeMessage(source *raftpb.Message) outboundMessage {
 		m.Entries = append(m.Entries, newEntry(raftEntry))
 	}
 	r.attachVector(m)
-	return outbound
+	return outboundMessage{r.findNode(m.To), m}
 }
 
 // toRaft returns a message that points into m, which saves an allocation for each field.

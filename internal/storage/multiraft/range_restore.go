@@ -50,7 +50,7 @@ func (s *Store) createShard(ctx context.Context, planned *plannedRange, generati
 	if err == nil {
 		r.logger.Warn("forced recovery created a shard", "is_from_remnant", planned.Action == restoreRemnant,
 			"keys", fmt.Sprintf("[%q, %q)", descriptor.Start, descriptor.End), "row_count", created.Counters.Rows)
-		r.postFunction(r.campaignEagerly)
+		r.postFunction(func() { r.campaignEagerly(causeNewShard) })
 	}
 	return s.stopOnError(err)
 }

@@ -93,8 +93,8 @@ type inbox struct {
 	functions   []func()
 	hasTick     bool
 	hasWake     bool
-	// hasProgressCheck is implied by hasTick.
-	hasProgressCheck bool
+	// progressCheckCount counts the ticks at the normal rate, also those that an idle leader gets instead of hasTick.
+	progressCheckCount int
 }
 
 // view is an immutable summary of a replica, for other goroutines.
@@ -212,7 +212,7 @@ func (r *replica) processInbox(work *inbox) error {
 		if err := r.writeCheckpointIfOld(); err != nil {
 			return err
 		}
-	} else if work.hasProgressCheck {
+	} else if work.progressCheckCount > 0 {
 		r.checkProgress()
 	}
 	if err := r.processReady(); err != nil || r.handover == nil || r.handover.Term != r.hardState.Term {
@@ -289,8 +289,8 @@ func (r *replica) updateRole() {
 		r.leadership = &leadership{
 			term: r.hardState.Term, lastIndex: r.last.Index, proposed: map[uint64][]*submission{},
 		}
-		r.logger.Info("elected leader", "term", r.hardState.Term)
 	}
+	r.reportElection()
 	r.publishView()
 }
 

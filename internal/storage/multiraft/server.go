@@ -30,7 +30,8 @@ func (s *Store) serveRequest(ctx context.Context, received *routing.Request) (*r
 			if !current.isRecovering {
 				reply.Results = r.runQueries(ctx, &r.machine.Handlers[received.Operations[0].Code], received.Operations)
 			}
-		case len(received.Operations) == 0, !current.isLeader:
+		case len(received.Operations) == 0:
+		case !current.isLeader:
 			r.enqueueWake()
 		case received.CallerTime != nil:
 			reply.Results, reply.LeaderTime = r.executeAwaitedCommands(ctx, received)

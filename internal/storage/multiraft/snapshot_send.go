@@ -11,6 +11,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
@@ -80,6 +81,11 @@ func (r *replica) sendSnapshot(to shard.Replica) (err error) {
 	}
 	defer stream.Close()
 	if err = stream.ReceiveMessage(&codec.Empty{}); err == nil {
+		recipient := "voter"
+		if to.IsLearner {
+			recipient = "learner"
+		}
+		counters.Snapshots.WithLabelValues(recipient).Inc()
 		r.acceptedSnapshotCount.Add(1)
 		defer func() {
 			time.AfterFunc(snapshotCatchUpTicks*r.store.config.TickInterval, func() { r.acceptedSnapshotCount.Add(-1) })

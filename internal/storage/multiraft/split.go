@@ -101,7 +101,7 @@ func (r *replica) startRightHalf(created *fsm.State) error {
 	right, err := r.store.startReplica(*created, inherited)
 	if err == nil && r.leadership != nil {
 		r.logger.Info("split", "key", fmt.Sprintf("%q", created.Descriptor.Start), "right", right.id)
-		right.postFunction(right.campaignEagerly)
+		right.postFunction(func() { right.campaignEagerly(causeNewShard) })
 	}
 	return err
 }

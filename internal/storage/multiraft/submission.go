@@ -74,6 +74,7 @@ type leadership struct {
 // runSubmission hands submitted to the replica's goroutine and reports whether it succeeded.
 func (r *replica) runSubmission(ctx context.Context, submitted *submission) bool {
 	submitted.done = make(chan bool, 1)
+	r.awaitFollowers() // The goroutine may be blocked.
 	isQueued := r.updateInbox(func(queued *inbox) {
 		queued.submissions = append(queued.submissions, submitted)
 		if len(submitted.operations) > 0 {

@@ -25,6 +25,9 @@ const (
 	maxIdlePeriod = 10
 	// eventTicksToIdle is how long a shard stays active after its last event, once its followers keep up.
 	eventTicksToIdle = 3
+	// blockedLeaderTicks is the number of queued ticks at which the goroutine of a leader may be blocked. The ticker
+	// waits for a processor as long as that goroutine does, so load alone queues fewer.
+	blockedLeaderTicks = 3
 	// stalledDiskTicks is how long a log write may take before a leader hands over.
 	stalledDiskTicks = 10
 )
@@ -60,12 +63,18 @@ func (s *Store) runTicker() {
 // tickActiveReplicas reports whether any replica is active or awaits its followers.
 func (s *Store) tickActiveReplicas() (hasAny bool) {
 	for _, r := range s.listReplicas() {
-		if !r.isIdle.Load() {
-			hasAny = true
-			r.enqueueTick()
-		} else if r.awaitsFollowers.Load() {
-			hasAny = true
-			r.updateInbox(func(queued *inbox) { queued.hasProgressCheck = true })
+		isIdle := r.isIdle.Load()
+		if isIdle && !r.awaitsFollowers.Load() {
+			continue
+		}
+		hasAny = true
+		var checkCount int
+		r.updateInbox(func(queued *inbox) {
+			queued.progressCheckCount++
+			queued.hasTick, checkCount = queued.hasTick || !isIdle, queued.progressCheckCount
+		})
+		if checkCount == blockedLeaderTicks && r.view.Load().isLeader {
+			r.broadcastSignal(signalWake) // The node answers pings, so only an election timeout can replace the leader.
 		}
 	}
 	return hasAny
@@ -151,7 +160,7 @@ func (r *replica) handleTick() {
 	r.raft.Tick()
 	r.repeatPreVote()
 	if wasLeader && r.raft.BasicStatus().RaftState != raft.StateLeader {
-		r.campaignEagerly() // the leader has lost its quorum, and the followers find the pre-vote when they return
+		r.campaignEagerly(causeLostQuorum) // The followers find the pre-vote when they return.
 	}
 }
 
@@ -295,7 +304,7 @@ func (r *replica) trackActivity(received *message) {
 	}
 }
 
-// enqueueWake is called when a router looks for the leader here, which suggests that it failed.
+// enqueueWake is called when a router sends operations to a follower, which suggests that the leader has failed.
 func (r *replica) enqueueWake() {
 	if r.isIdle.Load() {
 		r.updateInbox(func(queued *inbox) { queued.hasWake = true })
