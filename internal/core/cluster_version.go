@@ -11,10 +11,13 @@ import (
 // ClusterVersion numbers the disk format and the peer protocol together. See docs/internals/formats.md.
 type ClusterVersion uint8
 
-// The versions that this binary can run at.
+// This binary runs at MinVersion or MaxVersion. The earlier versions occur only in stored data.
 const (
-	Version4 ClusterVersion = 4
-	Version5 ClusterVersion = 5
+	Version1 ClusterVersion = iota + 1
+	Version2
+	Version3
+	Version4
+	Version5
 
 	MinVersion = Version4
 	MaxVersion = Version5

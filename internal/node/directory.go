@@ -15,10 +15,6 @@ import (
 const (
 	formatFile          = "FORMAT"
 	temporaryFormatFile = "FORMAT.tmp"
-
-	// oldestFormat and the other formats below core.MinVersion are upgraded in place. Each layer reads or converts its
-	// own records.
-	oldestFormat core.ClusterVersion = 1
 )
 
 // directoryFormat is the content of formatFile.
@@ -34,8 +30,8 @@ func (f directoryFormat) String() string {
 	return fmt.Sprintf("dedupvol data format %d\n", f.active)
 }
 
-// prepareDirectory returns the durable format of directory. It marks an empty directory, or one of an earlier format,
-// with core.MinVersion, and refuses any other directory that lacks a mark.
+// prepareDirectory returns the durable format of directory. It refuses a nonempty directory without one. An empty
+// directory, or one of an earlier format, gets core.MinVersion: each layer reads or converts its own records.
 func prepareDirectory(disk vfs.FS, directory string) (directoryFormat, error) {
 	if err := durable.CreateDirectory(disk, directory); err != nil {
 		return directoryFormat{}, err
@@ -64,7 +60,7 @@ func readFormat(disk vfs.FS, directory string) (directoryFormat, error) {
 		return directoryFormat{}, err
 	}
 	supported := []directoryFormat{{core.MinVersion, core.MaxVersion}}
-	for version := oldestFormat; version <= core.MaxVersion; version++ {
+	for version := core.Version1; version <= core.MaxVersion; version++ {
 		supported = append(supported, directoryFormat{version, version})
 	}
 	for _, format := range supported {
@@ -73,7 +69,7 @@ func readFormat(disk vfs.FS, directory string) (directoryFormat, error) {
 		}
 	}
 	return directoryFormat{}, fmt.Errorf("%w: %s holds %.100q, but this binary supports only formats %d to %d",
-		core.ErrInvalid, path, text, oldestFormat, core.MaxVersion)
+		core.ErrInvalid, path, text, core.Version1, core.MaxVersion)
 }
 
 // openFormat returns once a version of at least core.MinVersion is durable. That precedes every other write, so an

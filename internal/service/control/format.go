@@ -107,7 +107,7 @@ type nodeList struct {
 type roleChange struct {
 	Node core.NodeID
 	Role core.Role
-	// MergesDefaultHosts is false in the entries of disk formats 1 to 3, which counted each container as a host.
+	// MergesDefaultHosts is always set for the release of core.Version4, which alone reads it.
 	MergesDefaultHosts bool
 }
 

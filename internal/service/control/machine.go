@@ -119,7 +119,7 @@ func putMember(tx *fsm.Transaction, member *core.Member, displace func(record)) 
 		displace(*predecessor)
 	}
 	registered := record{Name: existing.Name, Member: member, PreviousBootID: existing.PreviousBootID}
-	if !tx.IsBeforeFormat3() {
+	if tx.Version() >= core.Version3 {
 		registered.DomainChangeCount = existing.countDomainChanges(member)
 	}
 	putRecord(tx, registered)
@@ -187,7 +187,7 @@ func hasTwoOtherHosts(tx *fsm.Transaction, change *roleChange) bool {
 		}
 		members = append(members, *other.Member)
 	}
-	if change.MergesDefaultHosts {
+	if tx.Version() >= core.Version4 { // The earlier ones counted each container as a host.
 		mergeDefaultHosts(members)
 	}
 	return core.CountHosts(slices.Values(members), 2, func(member core.Member) bool {

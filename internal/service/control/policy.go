@@ -19,7 +19,7 @@ const (
 	QuotaPart
 	ImmutabilityPart
 	TrashPart
-	// isFromFormat4 is in each command from disk format 4 on, so that older commands keep their effect.
+	// isFromFormat4 is always set for the release of core.Version4, which alone reads it.
 	isFromFormat4
 
 	ProtectionParts = ImmutabilityPart | TrashPart
@@ -72,9 +72,9 @@ func applyUpdatePolicy(tx *fsm.Transaction, update *policyUpdate) error {
 	if merged == empty {
 		stored.Policy = nil
 	}
-	isNewRecord := stored.Version == 0 && update.Parts&isFromFormat4 != 0
+	isNewRecord := stored.Version == 0 && tx.Version() >= core.Version4
 	stored.NeverHadRule = tx.Version() < core.Version5 && (stored.NeverHadRule || isNewRecord) && !merged.HasRetention()
-	if update.Parts&isFromFormat4 != 0 && previous.HasRetention() && !merged.HasRetention() {
+	if tx.Version() >= core.Version4 && previous.HasRetention() && !merged.HasRetention() {
 		transferToEnclosingRule(tx, &previous) // first, so that no mirror has the removal without it
 	}
 	putRecord(tx, stored)

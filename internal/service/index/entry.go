@@ -40,7 +40,7 @@ func (e *Entry) measureCounters() shard.Counters {
 }
 
 func setEntry(tx *fsm.Transaction, key shard.Key, entry *Entry) {
-	if !tx.IsFormat1() { // other voters may have applied the command before their upgrade
+	if tx.Version() >= core.Version2 { // other voters may have applied the command before their upgrade
 		moveClassRow(tx, key, entry, encodeClass(entry.GetClass()))
 	}
 	tx.Set(fsm.Row{Table: entryTable, Key: key}, entry)

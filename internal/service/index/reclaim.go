@@ -52,7 +52,7 @@ func (l blobLister) applyReclaim(tx *fsm.Transaction, key shard.Key, _ *codec.Em
 	if !exists || entry.RefCount > 0 {
 		return codec.Empty{}, nil
 	}
-	if !tx.IsFormat1() {
+	if tx.Version() >= core.Version2 {
 		tx.Fence(tx.Epoch())
 		if entry.ReleaseEpoch >= tx.Floor() {
 			return codec.Empty{}, nil

@@ -69,7 +69,7 @@ type linkRequest struct {
 	// Refusal, if nonzero, is the command's only effect: it becomes the result of the idempotency key.
 	Refusal core.Failure
 	Origin  Origin
-	// RecordsTimes makes the command set File.Created and File.LastWrite. Commands before disk format 4 lack it.
+	// RecordsTimes is always set for the release of core.Version4, which alone reads it.
 	RecordsTimes bool
 	// FallbackTrashAge is the trash age of the overwritten link if no policy gives it one.
 	FallbackTrashAge time.Duration

@@ -21,7 +21,7 @@ type replayEffects struct {
 	ReleaseEpoch                                                 core.Epoch
 }
 
-func replayLinks(t *testing.T, applyEntry func(*fsm.Standalone, []byte) error) (effects replayEffects) {
+func replayLinks(t *testing.T, version core.ClusterVersion) (effects replayEffects) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	defer db.Close()
@@ -31,13 +31,14 @@ func replayLinks(t *testing.T, applyEntry func(*fsm.Standalone, []byte) error) (
 		Policies: core.Policies{{Prefix: "immutable/", IsImmutable: true}, {Prefix: "trash/", TrashAge: time.Hour}},
 	})
 	require.NoError(t, err)
+	s.Version = version
 	original := core.File{Fingerprint: core.Fingerprint{1}, Size: 1, Ref: core.RefID{1}}
 	overwriteOriginal := func(key shard.Key, fingerprint core.Fingerprint, attributes core.Attributes) error {
 		replacement := linkRequest{
 			File:         core.File{Fingerprint: fingerprint, Size: 1, Ref: core.RefID{2}, Attributes: attributes},
 			Precondition: core.Precondition{Ref: original.Ref},
 		}
-		return applyEntry(s, linkCommand.EncodeEntry(s, []fsm.Call[linkRequest, linkResult]{
+		return s.ApplyEntry(linkCommand.EncodeEntry(s, []fsm.Call[linkRequest, linkResult]{
 			{Header: fsm.Header{Key: key}, Request: linkRequest{File: original}},
 			{Header: fsm.Header{Key: key}, Request: replacement},
 		}))
@@ -62,7 +63,7 @@ func replayLinks(t *testing.T, applyEntry func(*fsm.Standalone, []byte) error) (
 
 func TestLoggedLinksKeepTheEffectsOfTheirFormat(t *testing.T) {
 	require.Equal(t, replayEffects{IsOtherTimeTrashed: true, IsOtherTypeAccepted: true},
-		replayLinks(t, (*fsm.Standalone).ApplyFormat2Entry))
+		replayLinks(t, core.Version2))
 	require.Equal(t, replayEffects{IsSignatureTagMoved: true, TrashSequence: 1, ReleaseEpoch: 1},
-		replayLinks(t, (*fsm.Standalone).ApplyEntry))
+		replayLinks(t, core.MaxVersion))
 }

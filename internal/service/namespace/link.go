@@ -52,7 +52,7 @@ func (w linkWriter) replaceLink(tx *fsm.Transaction, key shard.Key, request *lin
 	}
 	// The registry names the ref of a signature tag only if the new manifest keeps all signatures.
 	if protection.ImmutablePolicy != nil && request.Precondition.Ref == current.Ref && current.Path.IsSignatureTag() &&
-		!tx.IsBeforeFormat3() {
+		tx.Version() >= core.Version3 {
 		protection = core.Protection{}
 	}
 	switch {
@@ -128,7 +128,7 @@ func (w linkWriter) insertLink(tx *fsm.Transaction, key shard.Key, request *link
 	if file.Attributes.Expires != 0 {
 		tx.Set(makeExpiryRow(file), &file.Ref)
 	}
-	if file.Size > 0 && !tx.IsFormat1() { // format 1 added the ref before the link
+	if file.Size > 0 && tx.Version() >= core.Version2 { // format 1 added the ref before the link
 		content := core.Content{Fingerprint: file.Fingerprint, Size: file.Size, Replicas: request.Blobs, MD5: file.MD5}
 		Acquisitions.Enqueue(tx, key, file.Ref, &Acquisition{Content: content, Epoch: tx.Epoch()})
 		newSummedRef(file, tx.Epoch()).RecordInsertion(tx)
@@ -155,7 +155,7 @@ func (w linkWriter) retireLink(tx *fsm.Transaction, file *core.File, trashAge ti
 func releaseRef(tx *fsm.Transaction, file *core.File) {
 	if file.Size > 0 {
 		release := &Release{Fingerprint: file.Fingerprint}
-		if !tx.IsBeforeFormat3() {
+		if tx.Version() >= core.Version3 {
 			release.Epoch = tx.LoggedEpoch()
 		}
 		Releases.Enqueue(tx, shard.Key(file.Path), file.Ref, release)

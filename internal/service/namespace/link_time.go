@@ -65,7 +65,7 @@ func (r *linkRequest) setVersion4Times(tx *fsm.Transaction, path core.Path, curr
 	case file.IsFromTrash && !path.IsHidden():
 		file.RankTime = file.Modified
 		setModified(tx, file)
-	case r.RecordsTimes:
+	case tx.Version() == core.Version4:
 		file.LastWrite = now
 	default:
 		file.LastRead = now
@@ -73,7 +73,7 @@ func (r *linkRequest) setVersion4Times(tx *fsm.Transaction, path core.Path, curr
 	if file.RankTime >= file.Modified {
 		file.RankTime = 0
 	}
-	if r.RecordsTimes && current != nil && !current.Path.IsHidden() {
+	if tx.Version() == core.Version4 && current != nil && !current.Path.IsHidden() {
 		file.Created = min(cmp.Or(file.Created, file.RankTime, file.Modified),
 			cmp.Or(current.Created, current.RankTime, current.Modified))
 	}

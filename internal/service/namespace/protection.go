@@ -130,7 +130,7 @@ func isNamedByUser(file *core.File) bool {
 
 // isIdentical reports whether two links differ only in their refs and times. Format 2 compared the local time too.
 func isIdentical(tx *fsm.Transaction, a, b *core.File) bool {
-	if tx.IsBeforeFormat3() && !maps.Equal(a.Attributes.Metadata, b.Attributes.Metadata) {
+	if tx.Version() < core.Version3 && !maps.Equal(a.Attributes.Metadata, b.Attributes.Metadata) {
 		return false
 	}
 	if a.Path.IsTag() && a.Size == 0 && b.Size == 0 { // Its other metadata, new in format 4, holds only times.
@@ -151,7 +151,7 @@ func isRewrite(tx *fsm.Transaction, current, next *core.File) bool {
 func keepImmutableLink(
 	tx *fsm.Transaction, current *core.File, requested *core.Attributes, policy *core.Policy,
 ) (linkResult, error) {
-	if name := current.Attributes.FindConflict(requested); name != "" && !tx.IsBeforeFormat3() {
+	if name := current.Attributes.FindConflict(requested); name != "" && tx.Version() >= core.Version3 {
 		return linkResult{}, fmt.Errorf("%w; the content is the same, but %.80q differs",
 			newImmutableError(current.Path, policy), name)
 	}

@@ -95,7 +95,7 @@ func moveToTrash(tx *fsm.Transaction, file *core.File, age time.Duration) {
 
 // countTrashed returns the TrashedFile.Sequence of the next trashed link of path.
 func countTrashed(tx *fsm.Transaction, path core.Path) uint64 {
-	if tx.IsBeforeFormat3() {
+	if tx.Version() < core.Version3 {
 		return 0
 	}
 	var counter trashCounter

@@ -34,10 +34,10 @@ func (t *Transaction) ApplyProposal(data []byte) ([]routing.Result, error) {
 	if err := t.machine.checkSupport(&proposed); err != nil {
 		return nil, err
 	}
-	t.time, t.clockLead, t.isSummed = proposed.Time, proposed.ClockLead, proposed.IsSummed
-	t.earliestLag = proposed.EarliestLag
+	t.time, t.clockLead, t.earliestLag = proposed.Time, proposed.ClockLead, proposed.EarliestLag
 	t.state.logEpoch(proposed.Epoch)
-	t.state.logVersion(proposed.Version)
+	t.version = proposed.deriveVersion(t.state)
+	t.state.logVersion(t.version)
 	if proposed.IsOrdered {
 		t.state.OrderingTime = t.OrderingTime()
 	}

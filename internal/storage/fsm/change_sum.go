@@ -26,7 +26,7 @@ func newSumQuery(kind shard.Kind) Query[core.Epoch, sumReport] {
 // which other replicas may have applied before their upgrade.
 func (t *Transaction) AddToSum(epoch core.Epoch, delta uint64) {
 	switch {
-	case !t.isSummed:
+	case t.Version() < core.Version3:
 	case epoch == 0: // precedes every period
 		t.state.Sum.Settled += delta
 	default:

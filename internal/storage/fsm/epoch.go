@@ -19,10 +19,6 @@ func (t *Transaction) Epoch() core.Epoch { return t.epoch }
 // Fence raises the shard's floor above epoch, so that no later command with that epoch applies.
 func (t *Transaction) Fence(epoch core.Epoch) { t.state.Floor = max(t.state.Floor, epoch+1) }
 
-// IsFormat1 reports whether format 1 logged the command. Another replica may have applied it before
-// the upgrade, so it must keep the effect that it had then.
-func (t *Transaction) IsFormat1() bool { return t.state.LoggedEpoch == 0 }
-
 // logEpoch raises the logged epoch, and migrates a state of format 1 unless epoch is zero.
 func (s *State) logEpoch(epoch core.Epoch) {
 	// Format 1 let an index floor pass the namespace's floors, which would refuse the ref of an

@@ -39,7 +39,7 @@ func (s *State) listIntactRanges() []expiryGap {
 
 // raiseExpiryFloor divides the intact ranges at each partition from which prune removes a result.
 func (t *Transaction) raiseExpiryFloor(prune *PruneRequest) {
-	if !prune.KeepsGaps {
+	if t.Version() < core.Version4 {
 		t.state.setExpiryGaps(prune.ExpiryFloor, nil)
 		return
 	}

@@ -91,7 +91,7 @@ type RawRow struct {
 type PruneRequest struct {
 	ResultFloor uint64
 	ExpiryFloor uint64
-	// KeepsGaps is false in formats 1 to 3.
+	// KeepsGaps is always set for the release of core.Version4, which alone reads it.
 	KeepsGaps bool
 }
 

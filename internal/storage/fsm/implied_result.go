@@ -33,7 +33,7 @@ func (c Command[Request, Response]) ImplySuccess(machine *Machine) {
 // RecordSuccess records that the command with header has applied, with an empty response. Below the floor that is
 // unnecessary, so a repeat then fails as if the command had never applied.
 func (t *Transaction) RecordSuccess(header Header) {
-	if header.Epoch >= t.state.Floor && !t.IsFormat1() {
+	if header.Epoch >= t.state.Floor && t.Version() >= core.Version2 {
 		t.Set(makeResultRow(header.Key, header.ID, header.Epoch), &routing.Result{})
 	}
 }

@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -20,18 +21,18 @@ func (c Command[Request, Response]) RunOnForcedRecovery(
 }
 
 // ListRecoveryProposals returns the log entries of Command.RunOnForcedRecovery for the shard that has current.
-func (m *Machine) ListRecoveryProposals(current *State) (proposals [][]byte) {
+func (m *Machine) ListRecoveryProposals(current *State, version core.ClusterVersion) (proposals [][]byte) {
 	if m.listRecoveryCommands != nil {
 		for _, command := range m.listRecoveryCommands(current) {
-			proposals = append(proposals, EncodeProposal(command))
+			proposals = append(proposals, EncodeProposal(command, version))
 		}
 	}
 	return proposals
 }
 
 // EncodeProposal returns the data of a log entry that has only command.
-func EncodeProposal(command routing.Operation) []byte {
-	return codec.Encode(&Proposal{Operations: []routing.Operation{command}})
+func EncodeProposal(command routing.Operation, version core.ClusterVersion) []byte {
+	return codec.Encode(&Proposal{Operations: []routing.Operation{command}, Version: version})
 }
 
 // FenceAfterRecovery registers isFenced, which runs only on a leader that knows of a lost node. After true, the command

@@ -23,7 +23,7 @@ type Standalone struct {
 	LeaderEpoch core.Epoch
 	// VerifiesInserts makes Transaction.Insert check its precondition. A benchmark clears it.
 	VerifiesInserts bool
-	// Version is stamped on the next commands. It starts at core.MaxVersion, and cannot fall after a command.
+	// Version is stamped on the next commands. It starts at core.MaxVersion.
 	Version core.ClusterVersion
 
 	db      *pebble.DB
@@ -101,9 +101,10 @@ func (o Outbox[Payload]) EncodeAcknowledgements(s *Standalone, rows []Record[Pay
 }
 
 func (s *Standalone) encodeEntry(commands []routing.Operation) []byte {
-	proposed := Proposal{Operations: commands, Epoch: s.LeaderEpoch, IsSummed: s.LeaderEpoch != 0}
+	proposed := Proposal{Operations: commands, Epoch: s.LeaderEpoch}
 	if s.LeaderEpoch != 0 {
 		proposed.Version = s.Version
+		proposed.IsSummed, proposed.IsOrdered = s.Version >= core.Version3, s.Version >= core.Version4
 	}
 	for index := 0; index < len(commands) && s.LeaderEpoch != 0; index++ {
 		proposed.Epoch = max(proposed.Epoch, commands[index].Epoch)

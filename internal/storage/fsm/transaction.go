@@ -22,7 +22,7 @@ type Transaction struct {
 	clockLead         core.Timestamp
 	earliestLag       core.Timestamp
 	epoch             core.Epoch
-	isSummed          bool
+	version           core.ClusterVersion
 	afterCommit       []func()
 	// OutboxDelta is the number of outbox rows added, minus those acknowledged.
 	OutboxDelta int64
@@ -61,7 +61,7 @@ func (t *Transaction) Delete(row Row) {
 // MayHaveRows returns false if table is empty, with one read for many commands. Only commands of format 1 may add rows
 // to table. Replicas can get different answers for an empty table, so the answer must not change the command's effect.
 func (t *Transaction) MayHaveRows(table Table) bool {
-	if t.IsFormat1() {
+	if t.Version() < core.Version2 {
 		return true
 	}
 	known := t.table.hasRows

@@ -8,9 +8,28 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
-// Version returns, for a command, the cluster version that its leader stamped on it, and for a query that of the last
-// applied command. It never falls along a log. An entry of an earlier release has core.Version4.
+// Version returns the cluster version of the command's entry. Another replica may have applied that entry with the
+// release of that version, so the command must keep the effect that it had there.
+func (t *Transaction) Version() core.ClusterVersion { return t.version }
+
+// Version returns the highest version of any applied entry, and at least core.Version4.
 func (r *Reader) Version() core.ClusterVersion { return max(r.state.Version, core.Version4) }
+
+// deriveVersion reads an entry below core.Version5 as the release of core.Version4 does, which has no field for the
+// version. current has logged the epoch of p.
+func (p *Proposal) deriveVersion(current *State) core.ClusterVersion {
+	switch {
+	case p.Version >= core.Version5:
+		return p.Version
+	case current.LoggedEpoch == 0:
+		return core.Version1
+	case !p.IsSummed:
+		return core.Version2
+	case !p.IsOrdered:
+		return core.Version3
+	}
+	return core.Version4
+}
 
 // logVersion records the version of an entry. The state of a shard at core.Version4 stays as that release wrote it.
 func (s *State) logVersion(version core.ClusterVersion) {

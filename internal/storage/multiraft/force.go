@@ -138,10 +138,11 @@ func (s *Store) forceReplicas(ctx context.Context, r *replica, force *forceReque
 	for _, received := range collected.reports {
 		term = max(term, received.Term)
 	}
-	forced := fsm.EncodeProposal(routing.Operation{Code: fsm.CodeForce, Payload: codec.Encode(force)})
+	version := s.endpoint.Versions().GetActive()
+	forced := fsm.EncodeProposal(routing.Operation{Code: fsm.CodeForce, Payload: codec.Encode(force)}, version)
 	tx := fsm.NewStoreWrite(s.config.DB)
 	appendCommitted(tx, r.id, shard.Position{Term: term + generationGap, Index: r.last.Index},
-		append(r.machine.ListRecoveryProposals(&r.state), forced))
+		append(r.machine.ListRecoveryProposals(&r.state, version), forced))
 	if err := tx.Commit(pebble.Sync); err != nil {
 		return s.stopOnError(err)
 	}

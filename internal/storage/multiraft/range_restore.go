@@ -42,7 +42,7 @@ func (s *Store) createShard(ctx context.Context, planned *plannedRange, generati
 	}
 	tx.SaveState(&created)
 	appendCommitted(tx, descriptor.ID, fsm.InitialPosition,
-		slices.Concat(source.Proposals, machine.ListRecoveryProposals(&created)))
+		slices.Concat(source.Proposals, machine.ListRecoveryProposals(&created, s.endpoint.Versions().GetActive())))
 	if err := tx.Commit(pebble.Sync); err != nil {
 		return s.stopOnError(err)
 	}
