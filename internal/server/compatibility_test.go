@@ -106,6 +106,10 @@ func verifyFixture(t *testing.T, directory string, disks []*vfs.MemFS, isFormat1
 	converged := waitUntilConverged(t, cluster)
 	require.Positive(t, converged.RefCount)
 	verifyOutcomes(c, directory)
+	// The rest applies the rules of the newest version to the rows of the fixture's.
+	require.Contains(t, c.requireSuccess("POST "+schema.FinalizationRoute, ""),
+		fmt.Sprint(`"active_version":`, core.MaxVersion))
+	waitUntilConverged(t, cluster)
 	for target, expected := range map[string]string{
 		"/v1/files/files/small": "small", "/v1/files/files/empty": "", "/v1/files/files/large-4": largeContent,
 		"/v1/files/files/pending": "pending",
