@@ -9,6 +9,7 @@ tests:
       - {series: 'dedupvol_cluster_problems{code="shards_waiting"}', values: _x31 1x30}
       - {series: 'dedupvol_cluster_problems{code="content_misplaced"}', values: _x31 1x30}
       - {series: 'dedupvol_cluster_problems{code="metadata_damaged"}', values: _x31 1x30}
+      - {series: 'dedupvol_cluster_problems{code="replicas_diverged"}', values: _x31 1x30}
       - {series: 'dedupvol_cluster_problems{code="cleanup_failing"}', values: _x31 1x30}
       - {series: 'dedupvol_cluster_tolerated_host_failures{scope="converged"}', values: 2x30 1x30}
       - {series: 'dedupvol_cluster_tolerated_host_failures{scope="expected"}', values: 2x61}
@@ -39,7 +40,7 @@ tests:
         exp_samples: []
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 60m
-        exp_samples: [{labels: "{}", value: 20}]
+        exp_samples: [{labels: "{}", value: 21}]
   - name: a full quota is no lack of space
     interval: 1m
     input_series:
