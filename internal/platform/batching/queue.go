@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // Queue passes items to Process in batches, in order and separately for each key. It has goroutines only while it
@@ -98,6 +100,7 @@ func (q *Queue[Key, Item]) startStallTimer(key Key, current *lane[Item]) {
 }
 
 func (q *Queue[Key, Item]) runWorker(key Key, current *lane[Item]) {
+	core.GrowStack()
 	for batch := q.takeBatch(key, current, 0); len(batch) > 0; batch = q.takeBatch(key, current, len(batch)) {
 		q.Process(key, batch)
 	}

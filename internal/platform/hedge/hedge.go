@@ -123,6 +123,7 @@ func (h Operation[Result]) RunAttempts(ctx context.Context, peers *peerhealth.Tr
 func (h Operation[Result]) runAttempt(
 	ctx context.Context, peers *peerhealth.Tracker, node core.NodeID, outcomes chan<- Outcome[Result],
 ) {
+	core.GrowStack()
 	result, err := h.Attempt(ctx, node)
 	peers.AddLoad(node, -1)
 	select {

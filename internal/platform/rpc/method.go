@@ -6,7 +6,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 )
 
@@ -17,7 +16,7 @@ type Method[Request, Response any] struct{ declaration }
 func NewMethod[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](
 	name string,
 ) Method[Request, Response] {
-	return Method[Request, Response]{declaration{name: name}}
+	return Method[Request, Response]{newDeclaration(name)}
 }
 
 // GetName returns the name that NewMethod was given.
@@ -80,7 +79,7 @@ func (m Method[Request, Response]) CallAddress(
 func (m Method[Request, Response]) callRemote(
 	ctx context.Context, endpoint *Endpoint, node core.NodeID, address string, request *Request,
 ) (*Response, error) {
-	counters.PeerRequests.WithLabelValues(m.name).Inc()
+	m.sentCount.Inc()
 	span := tracing.GetTrace(ctx).StartSpan(tracing.Key{Method: m.name, Node: node})
 	frame, err := endpoint.transport.Call(ctx, address, endpoint.encodeRequest(node, m.name, codec.AsMessage(request)))
 	span.EndCall(err)
@@ -100,7 +99,7 @@ type OneWay[Message any] struct{ declaration }
 
 // NewOneWay declares a one-way message. The name is part of the peer format.
 func NewOneWay[Message any, _ codec.Pointer[Message]](name string) OneWay[Message] {
-	return OneWay[Message]{declaration{name: name}}
+	return OneWay[Message]{newDeclaration(name)}
 }
 
 // Handle serves the message on endpoint. The handler must not block.
@@ -115,7 +114,7 @@ func (o OneWay[Message]) Handle(endpoint *Endpoint, handler func(from Process, m
 // Send queues message for node without blocking.
 func (o OneWay[Message]) Send(endpoint *Endpoint, node core.NodeID, message *Message) {
 	if address, err := endpoint.resolveAddress(node); err == nil && endpoint.versions.IsActive(o.minVersion) {
-		counters.PeerRequests.WithLabelValues(o.name).Inc()
+		o.sentCount.Inc()
 		endpoint.transport.Send(address, endpoint.encodeRequest(node, o.name, codec.AsMessage(message)))
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 )
 
@@ -25,7 +24,7 @@ type StreamMethod[Request any] struct{ declaration }
 
 // NewStreamMethod declares a stream method. The name is part of the peer format.
 func NewStreamMethod[Request any, _ codec.Pointer[Request]](name string) StreamMethod[Request] {
-	return StreamMethod[Request]{declaration{name: name}}
+	return StreamMethod[Request]{newDeclaration(name)}
 }
 
 // Handle serves the method on endpoint. The caller receives the error that handler returns, or
@@ -51,7 +50,7 @@ func (m StreamMethod[Request]) Open(
 	if err != nil {
 		return nil, err
 	}
-	counters.PeerRequests.WithLabelValues(m.name).Inc()
+	m.sentCount.Inc()
 	trace, key := tracing.GetTrace(ctx), tracing.Key{Method: m.name, Node: node}
 	span := trace.StartSpan(key)
 	frames, err := endpoint.transport.OpenStream(ctx, address)

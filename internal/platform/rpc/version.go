@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 )
 
 // outdatedPeerLifetime is for how long after its last frame a peer counts as running an outdated binary.
@@ -61,6 +64,11 @@ func (e *Endpoint) adoptVersion(cluster core.ClusterID, version core.ClusterVers
 type declaration struct {
 	name       string
 	minVersion core.ClusterVersion
+	sentCount  prometheus.Counter
+}
+
+func newDeclaration(name string) declaration {
+	return declaration{name: name, sentCount: counters.PeerRequests.WithLabelValues(name)}
 }
 
 func (d declaration) checkVersion(endpoint *Endpoint) error {

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/rawsocket"
@@ -40,9 +42,14 @@ const (
 	frameClose
 )
 
-var frameTypeNames = [...]string{
-	frameRequest: "request", frameResponse: "response", frameMessage: "message", frameKeepalive: "keepalive",
-	frameOpen: "open", frameData: "data", frameClose: "close",
+var frameCounters = [...]prometheus.Counter{
+	frameRequest:   counters.PeerFrames.WithLabelValues("request"),
+	frameResponse:  counters.PeerFrames.WithLabelValues("response"),
+	frameMessage:   counters.PeerFrames.WithLabelValues("message"),
+	frameKeepalive: counters.PeerFrames.WithLabelValues("keepalive"),
+	frameOpen:      counters.PeerFrames.WithLabelValues("open"),
+	frameData:      counters.PeerFrames.WithLabelValues("data"),
+	frameClose:     counters.PeerFrames.WithLabelValues("close"),
 }
 
 type frame struct {
@@ -120,7 +127,7 @@ func (c *connection) bufferFrames(frames ...frame) error {
 		recordBuffers.Put(buffer)
 	}()
 	for _, f := range frames {
-		counters.PeerFrames.WithLabelValues(frameTypeNames[f.frameType]).Inc()
+		frameCounters[f.frameType].Inc()
 		header := [headerSize]byte{byte(f.frameType)}
 		binary.BigEndian.PutUint64(header[1:], f.tag)
 		binary.BigEndian.PutUint32(header[9:], uint32(len(f.payload)))

@@ -67,7 +67,10 @@ func (r *Router) startWitnessRound(ctx context.Context, target *route, leader co
 		if witness.Node == self {
 			round.reports <- r.requestTerm(ctx, target, witness)
 		} else {
-			go func() { round.reports <- r.requestTerm(ctx, target, witness) }()
+			go func() {
+				core.GrowStack()
+				round.reports <- r.requestTerm(ctx, target, witness)
+			}()
 		}
 	}
 	return round
