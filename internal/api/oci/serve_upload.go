@@ -98,7 +98,15 @@ func (c *call) serveUploadPut(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	return c.completeUpload(ctx, u)
+	if err = c.completeUpload(ctx, u); err == nil {
+		return nil
+	}
+	// An overlapping attempt may have ended the session, and deleted the chunks that this one was joining.
+	if _, loadErr := c.loadUpload(ctx, c.reference); errors.Is(loadErr, errUploadUnknown) {
+		_ = u.deleteSession(ctx, true) // The sweep deletes what this attempt has saved since in any case.
+		return c.repeatCompletion(ctx, loadErr)
+	}
+	return err
 }
 
 // repeatCompletion acknowledges a closing request without a session if its blob has a lease, which it renews: an
@@ -112,8 +120,8 @@ func (c *call) repeatCompletion(ctx context.Context, unknownErr error) error {
 	if err != nil || isPlaceholder(lease) {
 		return cmp.Or(api.IgnoreNotFound(err), unknownErr)
 	}
-	target := inheritUploadMark(c.newLeaseTarget(blobDigest, core.Precondition{Ref: lease.Ref}), lease)
-	if err := c.linkContent(ctx, target, lease); isConflict(err) || core.IsLost(err) {
+	rule := c.findRule(c.handler.config.Policies.ListPolicies())
+	if err := c.renewLease(ctx, blobDigest, lease, lease, rule); errors.Is(err, core.ErrNotFound) || core.IsLost(err) {
 		return unknownErr
 	} else if err != nil {
 		return err

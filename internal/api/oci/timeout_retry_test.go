@@ -135,3 +135,46 @@ func TestManifestPushSurvivesTheRetry(t *testing.T) {
 		image.requireContent(url, image.manifest)
 	})
 }
+
+// overlappingVolume calls runOverlap before the first Put or Link of a path that contains pathPart.
+type overlappingVolume struct {
+	api.Volume
+	pathPart   string
+	runOverlap func()
+}
+
+func (v overlappingVolume) Put(ctx context.Context, request volume.PutRequest) (volume.SaveResult, error) {
+	if strings.Contains(string(request.Path), v.pathPart) {
+		v.runOverlap()
+	}
+	return v.Volume.Put(ctx, request)
+}
+
+func (v overlappingVolume) Link(ctx context.Context, request volume.LinkRequest) (volume.SaveResult, error) {
+	if strings.Contains(string(request.Path), v.pathPart) {
+		v.runOverlap()
+	}
+	return v.Volume.Link(ctx, request)
+}
+
+func TestClosingRequestSucceedsIfAnOverlappingAttemptFinishesFirst(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		content, location := generateContent(1, 2000), image.startUpload("app")
+		image.requireStatus(202, "PATCH", location, content[:1000])
+		url := location + "?digest=" + digest.FromBytes(content).String()
+		// The other attempt first ends the session, and in the second round renews the lease.
+		for _, pathPart := range []string{string(uploadPrefix), digest.FromBytes(content).Encoded()} {
+			runOverlap := sync.OnceFunc(func() {
+				time.Sleep(2 * maxRuleRenewalSpacing)
+				image.requireStatus(201, "PUT", url, content[1000:])
+			})
+			time.Sleep(2 * maxRuleRenewalSpacing)
+			image.withVolume(overlappingVolume{image.getVolume(), pathPart, runOverlap}).
+				requireStatus(201, "PUT", url, content[1000:])
+			remaining, err := api.ListAll(t.Context(), image.getVolume(), core.ListRequest{Prefix: uploadPrefix})
+			require.NoError(t, err)
+			require.Empty(t, remaining.Files)
+		}
+		image.requireContent(formatBlobURL("app", content), content)
+	})
+}
