@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -83,6 +84,19 @@ func TestClientThatSendsItsWholeBodyGetsTheRefusal(t *testing.T) {
 		} {
 			response := s.sendRequest(s.dialServer(), "PUT / HTTP/1.1\r\nHost: a\r\n"+rest)
 			require.Equal(t, http.StatusNotFound, response.StatusCode)
+		}
+	})
+}
+
+func TestClientThatSendsItsWholeBodyGetsTheRefusalOfItsHeader(t *testing.T) {
+	rest := fmt.Sprintf("Host: a\r\nContent-Length: %d\r\n\r\n%s", 24<<20, make([]byte, 24<<20))
+	runWithServer(t, 10, http.NotFound, func(t *testing.T, s testServer) {
+		for expected, start := range map[int]string{
+			http.StatusBadRequest:                  "PUT /100% HTTP/1.1\r\n",
+			http.StatusExpectationFailed:           "PUT / HTTP/1.1\r\nExpect: other\r\n",
+			http.StatusRequestHeaderFieldsTooLarge: "PUT / HTTP/1.1\r\nLarge: " + strings.Repeat("a", 2<<20) + "\r\n",
+		} {
+			require.Equal(t, expected, s.sendRequest(s.dialServer(), start+rest).StatusCode)
 		}
 	})
 }

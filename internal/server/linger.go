@@ -23,11 +23,15 @@ const (
 // lingerAfterBodies marks the connection of an HTTP/1 request with a body, until updateLinger finds it reusable.
 func lingerAfterBodies(handler http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		handler.ServeHTTP(w, r)
 		used, isTracked := api.GetConnection(r.Context()).(*connection)
-		if isTracked && r.ProtoMajor == 1 && r.ContentLength != 0 {
-			unwrapConn(used.conn).(*batchingConn).shouldLinger.Store(true)
+		if !isTracked {
+			handler.ServeHTTP(w, r)
+			return
 		}
+		socket := unwrapConn(used.conn).(*batchingConn)
+		socket.shouldLinger.Store(false)
+		handler.ServeHTTP(w, r)
+		socket.shouldLinger.Store(r.ProtoMajor == 1 && r.ContentLength != 0)
 	}
 }
 
@@ -41,11 +45,9 @@ func (c *batchingConn) Close() error {
 
 // updateLinger is an http.Server.ConnState hook. net/http reports StateClosed on the connection's own goroutine.
 func updateLinger(conn net.Conn, state http.ConnState) {
-	if state != http.StateIdle && state != http.StateClosed {
-		return
-	}
 	socket := unwrapConn(conn).(*batchingConn)
-	if socket.shouldLinger.Swap(false) && state == http.StateClosed {
+	// An active connection is marked until its handler starts, because net/http refuses a malformed header without one.
+	if socket.shouldLinger.Swap(state == http.StateActive) && state == http.StateClosed {
 		_, _ = io.Copy(io.Discard, lingerReader{socket, time.Now().Add(maxLingerDuration)})
 		_ = socket.Close() // It fails only after an eviction.
 	}
