@@ -66,6 +66,11 @@ func TestRepeatedInvocation(t *testing.T) {
 	repeat("copy", http.MethodPut, "/"+bucket+"/copy", "", func() { deletePath(object) }, "X-Amz-Copy-Source", object)
 	repeat("delete of an absent key", http.MethodDelete, object, "", putLater)
 	f.requireObject("object", []byte("later"))
+	deletePath(object)
+	for range 2 { // The second attempt finds an object with that ETag.
+		require.Equal(t, 404, f.sendAttempt("refused delete", time.Now(), http.MethodDelete, object, "", "If-Match", etag))
+		putLater()
+	}
 
 	repeat("create bucket", http.MethodPut, "/other", "", func() { deletePath("/other") })
 	f.requireRefusal("NoSuchBucket", http.MethodGet, "/other", "")
