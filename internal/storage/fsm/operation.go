@@ -74,6 +74,9 @@ func (c caller[Request, Response]) Call(
 	ctx context.Context, router *routing.Router, header Header, request *Request,
 ) (Response, error) {
 	var response Response
+	if err := c.checkVersion(router); err != nil {
+		return response, err
+	}
 	routed := c.EncodeCall(header, request)
 	c.executeCalls(ctx, router, []*routing.Call{routed})
 	err := routed.DecodeResult(codec.AsMessage(&response))
@@ -82,11 +85,26 @@ func (c caller[Request, Response]) Call(
 
 // CallBatch is Call for many operations, with one request for each shard. It is not atomic.
 func (c caller[Request, Response]) CallBatch(ctx context.Context, router *routing.Router, calls []Call[Request, Response]) {
+	if err := c.checkVersion(router); err != nil {
+		for index := range calls {
+			calls[index].Err = err
+		}
+		return
+	}
 	routed := c.encodeCalls(calls)
 	c.executeCalls(ctx, router, sortCalls(routed))
 	for index := range calls {
 		calls[index].Err = routed[index].DecodeResult(codec.AsMessage(&calls[index].Response))
 		calls[index].IsAnswered, calls[index].Clock = routed[index].IsAnswered, routed[index].Clock
+	}
+}
+
+// executeCalls sets the result of every call.
+func (c caller[Request, Response]) executeCalls(ctx context.Context, router *routing.Router, calls []*routing.Call) {
+	if c.asksFollower {
+		router.ExecuteOnFollowers(ctx, c.kind, calls)
+	} else {
+		router.ExecuteCalls(ctx, c.kind, calls)
 	}
 }
 

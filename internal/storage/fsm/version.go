@@ -1,7 +1,6 @@
 package fsm
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -65,19 +64,10 @@ func (q Query[Request, Response]) RequireVersion(version core.ClusterVersion) Qu
 	return q
 }
 
-// executeCalls sets the result of every call.
-func (c caller[Request, Response]) executeCalls(ctx context.Context, router *routing.Router, calls []*routing.Call) {
-	active := router.Endpoint().Versions().GetActive()
-	if active >= c.minVersion {
-		execute := router.ExecuteCalls
-		if c.asksFollower {
-			execute = router.ExecuteOnFollowers
-		}
-		execute(ctx, c.kind, calls)
-		return
+// checkVersion must precede the encoding of a request, which may have fields that the active version lacks.
+func (c caller[Request, Response]) checkVersion(router *routing.Router) error {
+	if active := router.Endpoint().Versions().GetActive(); active < c.minVersion {
+		return active.Require(c.minVersion, fmt.Sprintf("%s operation %d", c.kind, c.code))
 	}
-	failure := core.NewFailure(active.Require(c.minVersion, fmt.Sprintf("%s operation %d", c.kind, c.code)))
-	for _, call := range calls {
-		call.Result = routing.Result{Failure: failure}
-	}
+	return nil
 }

@@ -28,7 +28,10 @@ func TestCommandAppliesAtTheVersionOfItsLeader(t *testing.T) {
 		require.NoError(c, err)
 		require.Equal(c, core.Version4, version)
 		_, err = gatedVersionCommand.Call(c.Context(), c.router, fsm.Header{Key: "a"}, &codec.Empty{})
-		require.ErrorContains(c, err, "dedupvol upgrade finalize")
+		require.ErrorIs(c, err, core.ErrVersionInactive)
+		calls := make([]fsm.Call[codec.Empty, core.ClusterVersion], 1)
+		gatedVersionCommand.CallBatch(c.Context(), c.router, calls)
+		require.ErrorContains(c, calls[0].Err, "dedupvol upgrade finalize")
 
 		require.NoError(c, c.router.Endpoint().Versions().Raise(core.Version5))
 		version, err = gatedVersionCommand.Call(c.Context(), c.router, fsm.Header{Key: "a"}, &codec.Empty{})

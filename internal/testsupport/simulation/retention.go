@@ -162,7 +162,7 @@ func (c *retentionClient) readFile() {
 func (c *retentionClient) togglePause() {
 	last := len(c.pauses) - 1
 	isPaused := last >= 0 && c.pauses[last].end.IsZero()
-	if !c.isFinalized || !isPaused && drawBool(0.6) { // The API refuses a pause until the finalization.
+	if !isPaused && drawBool(0.6) {
 		return
 	} else if isPaused {
 		c.pauses[last].end = time.Now()
