@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/urfave/cli/v3"
 
@@ -54,7 +55,7 @@ func newUpgradeAction(method, route string, printText func(io.Writer, *schema.Up
 	})
 }
 
-// callUpgradedNode runs call on each live node in turn, until one has the route. The previous release lacks it.
+// callUpgradedNode runs call on each endpoint and each live node, until one has the route. The previous release lacks it.
 func callUpgradedNode(
 	ctx context.Context, command *cli.Command, remote *client.Client, call func(*client.Client) error,
 ) error {
@@ -63,9 +64,15 @@ func callUpgradedNode(
 	if err = cmp.Or(err, remote.CallJSON(ctx, http.MethodGet, "/v1/nodes", nil, &list)); err != nil {
 		return err
 	}
-	list.Nodes = slices.DeleteFunc(list.Nodes, func(node schema.Node) bool { return node.Liveness != "alive" })
+	urls := slices.Clone(config.Endpoints)
 	for _, node := range list.Nodes {
-		config.Endpoints = []string{node.URL}
+		// The token must not leave a TLS connection for a plain one.
+		if node.Liveness == "alive" && (strings.HasPrefix(node.URL, "https:") || strings.HasPrefix(urls[0], "http:")) {
+			urls = append(urls, node.URL)
+		}
+	}
+	for _, url := range urls {
+		config.Endpoints = []string{url}
 		direct, err := client.New(config)
 		if err != nil {
 			return err
