@@ -157,12 +157,15 @@ func (c *Cluster) StartNodesExcept(excluded ...*Node) {
 	}
 }
 
-// StopNodes sends SIGTERM to all nodes at once, and requires exit code 0.
-func (c *Cluster) StopNodes() {
-	for _, node := range c.Nodes {
+// StopNodes is StopTogether for all nodes.
+func (c *Cluster) StopNodes() { c.StopTogether(c.Nodes) }
+
+// StopTogether sends SIGTERM to each of nodes at once, and requires exit code 0.
+func (c *Cluster) StopTogether(nodes []*Node) {
+	for _, node := range nodes {
 		node.sendSignal(syscall.SIGTERM)
 	}
-	for _, node := range c.Nodes {
+	for _, node := range nodes {
 		require.Zero(c.t, node.WaitForExit(), node.ReadLogTail())
 	}
 }

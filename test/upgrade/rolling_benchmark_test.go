@@ -105,8 +105,24 @@ func (l *openLoad) printLatencies(phase string, start, end time.Time) {
 	}
 	slices.Sort(latencies)
 	count := len(latencies)
-	fmt.Printf("%-14s %4.0f s %6d saves   p50 %5.1f   p99 %6.1f   max %7.1f ms\n",
+	fmt.Printf("%-15s %4.0f s %6d saves   p50 %5.1f   p99 %6.1f   max %7.1f ms\n",
 		phase, end.Sub(start).Seconds(), count, latencies[count/2], latencies[count*99/100], latencies[count-1])
+}
+
+func restartGroup(cluster *testcluster.Cluster, nodes []*testcluster.Node, binary string) {
+	command := []string{"node", "ok-to-stop"}
+	for _, node := range nodes {
+		command = append(command, node.Host)
+	}
+	cluster.RetryCommand(command...)
+	cluster.StopTogether(nodes)
+	for _, node := range nodes {
+		node.Binary = binary
+		node.Start()
+	}
+	for _, node := range nodes {
+		node.WaitUntilReady()
+	}
 }
 
 // BenchmarkRollingUpgrade takes 12 hosts forward, back, forward and through the finalization, with the documented
@@ -118,17 +134,20 @@ func BenchmarkRollingUpgrade(b *testing.B) {
 		NodeCount: 12, ZoneCount: 3, Binary: previous, HasDefaultIntervals: true, ServeFlags: []string{"--split-rows=2000"},
 	})
 	cluster.InstallCurrentBinary()
-	restartHosts := func(binary string) func() {
+	// restartHosts stops together the hosts that have the same result of getGroup.
+	restartHosts := func(binary string, getGroup func(*testcluster.Node) string) func() {
+		groups := map[string][]*testcluster.Node{}
+		for _, node := range cluster.Nodes {
+			groups[getGroup(node)] = append(groups[getGroup(node)], node)
+		}
 		return func() {
-			for _, node := range cluster.Nodes {
-				cluster.RetryCommand("node", "ok-to-stop", node.Host)
-				node.Stop()
-				node.Binary = binary
-				node.Start()
-				node.WaitUntilReady()
+			for _, nodes := range groups {
+				restartGroup(cluster, nodes, binary)
 			}
 		}
 	}
+	getHost := func(node *testcluster.Node) string { return node.Host }
+	getZone := func(node *testcluster.Node) string { return node.Zone }
 	wait := func() { time.Sleep(steadyDuration) }
 	phases := []struct {
 		name string
@@ -136,10 +155,12 @@ func BenchmarkRollingUpgrade(b *testing.B) {
 	}{
 		{"warm-up", wait},
 		{"old", wait},
-		{"old restarts", restartHosts(previous)},
-		{"forward", restartHosts("")},
-		{"back", restartHosts(previous)},
-		{"forward again", restartHosts("")},
+		{"old restarts", restartHosts(previous, getHost)},
+		{"forward", restartHosts("", getHost)},
+		{"back", restartHosts(previous, getHost)},
+		{"forward again", restartHosts("", getHost)},
+		{"back by zone", restartHosts(previous, getZone)},
+		{"forward by zone", restartHosts("", getZone)},
 		{"new", wait},
 		{"finalization", func() {
 			_, err := cluster.RunCommand("upgrade", "finalize")
