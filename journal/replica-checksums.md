@@ -47,7 +47,8 @@ at the end of a slice within a recorded response.
 | Pauses | 976 of 5 ms, so about 6 s in all, at 18% of a core |
 | In the Raft loop | One log entry, a Pebble snapshot and a constant-time clone of the write-back table |
 
-A node with 19 such replicas spends 20 s of CPU a day, and about 100 s of the five minutes after a finalization.
+The total with pauses is calculated, as is the rest: a node with 19 such replicas spends 20 s of CPU a day, and about 100 s of the five
+minutes after a finalization. The effect of a scan on the latency of saves, through the block cache or the collector, is not measured.
 
 ## Simulation
 
