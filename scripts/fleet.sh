@@ -16,6 +16,7 @@
 # DEDUPVOL          the binary of the nodes
 # BENCH             the binary of the load generator (DEDUPVOL)
 # BASE_PORT         the port of the round trip probes (12000). Each node takes two of the following ones.
+# LISTEN_HOST       the address on which this machine listens for the others (its own in MACHINES)
 # ZONE_SIZE         the number of hosts in a zone; the default is one zone. Each node is a host.
 # NODE_CPUS         CPU lists for taskset, separated by spaces, which the nodes take in turn
 # NODE_GOMAXPROCS   the GOMAXPROCS of a node (2)
@@ -32,6 +33,7 @@ read_settings() {
   IFS=, read -ra machines <<<"${MACHINES:?}"
   readonly machines machine_index=${MACHINE_INDEX:?} data=${DATA_ROOT:?} output=${OUTPUT_DIRECTORY:-$DATA_ROOT}
   readonly own_address=${machines[machine_index]}
+  readonly listen_host=${LISTEN_HOST:-$own_address}
   mkdir -p "$data" "$output"
 }
 
@@ -55,7 +57,7 @@ start_nodes() {
       --data "$data/$number" --host "h$machine_index-$number" \
       --zone "z$(((machine_index * count + number - first) / ${ZONE_SIZE:-1000000}))" \
       --listen "127.0.0.1:$((base_port + 1 + 2 * number))" \
-      --peer-listen "$own_address:$(get_peer_port $number)" --advertise "$own_address:$(get_peer_port $number)" \
+      --peer-listen "$listen_host:$(get_peer_port $number)" --advertise "$own_address:$(get_peer_port $number)" \
       --join "$(join_words "${seeds[@]/%/:$(get_peer_port 0)}")" --access-log "$data/$number.access" "${@:3}" \
       </dev/null >>"$data/$number.log" 2>&1 &
     echo $! >"$data/$number.pid"
@@ -81,10 +83,11 @@ retry_command() {
 }
 
 kill_nodes() {
-  local pid
-  for pid in $(list_running_nodes | cut -d' ' -f2); do kill -KILL "$pid"; done
-  for pid in $(cat /dev/null "$data"/*.pid); do
-    while grep -qs 'State:.[RSD]' "/proc/$pid"/task/*/status /dev/null && grep -qsx dedupvol "/proc/$pid/comm"; do sleep 0.05; done
+  local pid pids
+  pids=$(list_running_nodes | cut -d' ' -f2)
+  for pid in $pids; do kill -KILL "$pid"; done
+  for pid in $pids; do # A process holds its ports until its last thread has ended.
+    while grep -qs 'State:.[RSD]' "/proc/$pid"/task/*/status /dev/null; do sleep 0.05; done
   done
   rm -f "$data"/*.pid
 }
@@ -100,7 +103,15 @@ connect_client() {
 agree_on_start() {
   if ((${#machines[@]} == 1)); then echo $((EPOCHSECONDS + 1)) && return; fi
   if ((machine_index == 0)); then echo $((EPOCHSECONDS + 10)) | "$bench" put --quiet - "start/$1" >&2; fi
-  retry_command "$bench" get --quiet "start/$1" -
+  retry_command read_start_time "$1"
+}
+
+# read_start_time NAME fails for the time of an earlier phase with that name.
+read_start_time() {
+  local start_time
+  start_time=$("$bench" get --quiet "start/$1" -) || return
+  ((start_time >= EPOCHSECONDS)) || { echo "the start time $start_time of phase $1 has passed" >&2 && return 1; }
+  echo "$start_time"
 }
 
 count_log_messages() { cat "$data"/*.log | { grep -oE 'msg="[^"]*"|msg=\S+|^(panic|fatal error):.*' || true; } | sort | uniq -c; }
@@ -117,7 +128,7 @@ run_phase() {
   "$bench" bench --retry-timeout 30s --json --keep --heap 128MiB --seed $SRANDOM --content-key fleet \
     --start-time "$start_time" --duration "${seconds}s" --warmup "$((seconds / 5))s" \
     --server-pids "$(join_words "${pids[@]}")" --access-logs "$(join_words "$data"/*.access)" \
-    --floor-directory "$data" --floor-listen "$own_address:$base_port" \
+    --floor-directory "$data" --floor-listen "$listen_host:$base_port" \
     --floor-peers "$(join_words "${machines[@]/%/:$base_port}")" "${@:4}" "$workload" >"$output/$name.json" || status=$?
   { echo "$earlier_counts" && count_log_messages; } | sum_counts >"$output/$name.log-counts"
   return $status

@@ -104,7 +104,7 @@ func Merge(reports []*Report) (*Report, error) {
 		for _, histogram := range merged.Timelines[class] {
 			addCounts(total, histogram)
 		}
-		row.P50, row.P99 = total.computePercentile(50), total.computePercentile(99)
+		row.P50, row.P99 = min(total.computePercentile(50), row.Max), min(total.computePercentile(99), row.Max)
 		merged.Rows = append(merged.Rows, row)
 	}
 	return merged, nil
