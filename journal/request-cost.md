@@ -19,7 +19,7 @@ The commit "Add switches that avoid wakeups of threads" has all of these, and "W
 |---|---|---|
 | Slack | The process raises its timer slack from 50 µs | 500 µs |
 | Raw | Reads and writes of sockets use `RawSyscall`, which does not wake the monitor | yes |
-| Direct | A sender writes to a link that was idle for 100 µs itself, without blocking, instead of waking its writer | no |
+| Direct | A sender writes to a link that was idle for 100 µs itself, without blocking, instead of waking its writer | [later](#direct-writes-after-all), from 1 ms |
 | Block | A sync or a direct write gives up its processor at once, through `runtime.entersyscallblock`, so that the monitor can sleep | no |
 | No yield | The writer does not yield before it takes the queue | no |
 
@@ -68,3 +68,65 @@ Twelve nodes with `GOMAXPROCS=32` took turns by the second, in three runs. The V
 
 No loss stands out from the noise, but one of 10% for a single client would not. We chose 500 µs over 1 ms, because a host with few cores waits two of those
 sleeps before the processor of a blocked thread is taken over. Only a patched runtime could slow the monitor alone, and `go install` would not build that.
+
+## Direct writes after all
+
+The runs above were dominated by heartbeats, which leave in bursts: the first went directly, and the rest needed a second write. With one client, direct writes had been
+faster in four of five runs, by 8 to 20%. So we measured again once requests no longer caused heartbeats, on 28 nodes with 100 shards and 50 saves a second. The variants took turns for 90 s.
+
+| A sender writes itself | CPU for a request, ms | p50 of a new save, a duplicate and a read, ms |
+|---|---|---|
+| Never | 5.71 | 9.6; 7.2; 3.4 |
+| After 200 µs without a write | 5.59 | 9.4; 6.6; 3.2 |
+| After 2 ms | 5.51 | 8.9; 6.4; 3.1 |
+
+That is one run, and 3% is near its noise. We kept it, with 1 ms, since all four figures agree and a large cluster has hardly any busier link.
+
+The same commit, "Let a sender write to an idle link itself", takes writers from a pool and checks all links on one goroutine. Before, each end of a link started two goroutines and
+their timers whenever it was used after a second's pause, which is the usual case among 400 hosts. An active link now has 2 goroutines instead of 6. We did not measure that part by itself.
+
+## Small changes
+
+| Change | Share of the profile, before | After |
+|---|---|---|
+| A goroutine for a call grows its stack once, while that is still shallow | 2.2% | 1.2% |
+| Methods and frame types keep their counters, instead of looking them up by label | 1.1% | 0.2% |
+
+Such a lookup takes tens of nanoseconds in a loop, and about 2 µs here. A node that sleeps between messages finds nothing in the processor's caches, so every pointer that it follows costs.
+
+## Tried without a result
+
+**Fewer processors.** An idle processor searches all others for work, so we changed `GOMAXPROCS` by the second on 12 nodes that shared 32 cores. One run on a busy machine:
+
+| `GOMAXPROCS` | 32 | 8 | 4 | 2 | 1 |
+|---|---|---|---|---|---|
+| One client, CPU for a save in ms | 9.4 | 9.5 | 9.0 | 8.6 | 6.7 |
+| 64 clients, CPU for a save in ms | 2.42 | 2.40 | 2.24 | 2.28 | 2.93 |
+| The same, saves a second | 6,578 | 6,388 | 6,100 | 4,657 | 1,960 |
+| 64 clients, CPU for a read in ms | 0.94 | 0.87 | 0.75 | 0.68 | 0.62 |
+
+A value that followed the load would save a tenth to a quarter on a large, idle host. It would also be too low at the start of each burst, which is what the p99 measures. Not built.
+
+**Huge pages.** Two equal clusters shared 4 cores. The first used 1.06 times the CPU time of the second, and 0.87 times after `MADV_COLLAPSE` of its heaps. But the ratio returned only to 0.88 and 0.93
+when the second got huge pages too, so the gain may be anything up to 18%. The runtime has no setting for them, and they cost a tenth more memory. A host with
+`transparent_hugepage=always` has them already. [A saturated cluster](save-cost.md#second-round-the-structure) lost by them.
+
+**The collector** took under 1% of the profiles, so its pacing stayed.
+
+## What stands in the way
+
+`perf`, with the kernel, of 28 nodes at 60 saves a second, with direct writes. A request was 20 frames and 4 fsyncs, and cost about 6 ms. The parts do not overlap.
+
+| By goroutine | Share | By mode | Share |
+|---|---|---|---|
+| The replicas' loops, with their writes to peers | 16% | User code | 61% |
+| The scheduler, between goroutines | 15% | Socket and other writes | 9% |
+| Reading from peers | 13% | Futexes | 7% |
+| Serving calls | 10% | `epoll_pwait` | 5% |
+| Writing the log | 10% | Sleeps of microseconds | 5% |
+| The runtime's monitor | 6% | Reads | 4% |
+| HTTP, and the coordinator's steps on that goroutine | 6% | Disk writes and syncs | 6% |
+| Everything else | 24% | Faults, interrupts and other calls | 3% |
+
+No function of the program has more than 1.3%, and allocation, at 9%, has no caller above 0.6%. The cost is about 250 µs for each frame or fsync, against 4 µs for a call between two busy processes. It is the price
+of waking a thread on cold caches, so only fewer frames and fsyncs lower it much further. Queries and commands are now half of the frames, and a read's witnesses are the largest part of those.

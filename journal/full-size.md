@@ -1,0 +1,67 @@
+# Where the time goes at full size
+
+## e0dbde8 on 400 and 1,000 hosts
+
+No load had run on more than 64 hosts, or with more than a few dozen shards. We wanted to know how small saves fare on the 400 hosts of the design, and what fails first.
+
+100 VMs of 4 cores each ran four nodes and one load generator, an earlier program that the `fleet` workloads and `scripts/fleet.sh` have
+replaced ([the commands](../docs/internals/benchmarking.md#many-machines)). Sixteen hosts made a zone. A fill with `--split-rows 20000` left 6.7 million paths in
+1,530 shards, and all nodes then restarted with the defaults and an access log. Every read was checked, and none was wrong.
+
+Each row is **one run**. Other tenants took a tenth of the VMs' time, and their network is a tunnel that runs on their own cores. The *limit* of a new save
+is three bare round trips and two bare fsyncs, at the medians that the generators measured during that run. These percentiles omit the failed saves.
+
+| Hosts | Saves/s | New save, p50 | Limit | p99 | Round trip, p99 | CPU of the nodes for a request | Failed saves |
+|---|---|---|---|---|---|---|---|
+| 400 | 46, the mean load | 19 ms | 7.6 ms | 89 ms | 19 ms | | 0 |
+| 400 | 5,000, the design peak | 44 ms | 10.4 ms | 707 ms | 60 ms | 4.7 ms | 0 |
+| 400 | 5,000 again | 28 ms | 7.0 ms | 519 ms | 30 ms | 4.6 ms | 0 |
+| 400 | 5,000, with a zone cut off | 44 ms | 9.0 ms | 1,412 ms | 56 ms | | 0 |
+| 400 | 15,000 | 1,121 ms | 26 ms | 24 s | 152 ms | 2.6 ms | **4.2%** |
+| 1,000, on the same VMs | 5,000 | 206 ms | 28 ms | 11 s | 140 ms | 6.5 ms | **1.3%** |
+
+The steps of the first run at the design peak, as means in ms:
+
+| Request | All | `lookup` | `seal` or `probe` | `link` | `commit`, beside `link` | `resolve` | `open` |
+|---|---|---|---|---|---|---|---|
+| New save, typical | 39 | 6 | 11 | 19 | 14 | | |
+| Its slowest 1% | 1,213 | 343 | 332 | 353 | 366 | | |
+| Duplicate, typical | 34 | 4 | 8 | 19 | | | |
+| Its slowest 1% | 1,104 | 183 | 356 | 506 | | | |
+| Read, typical | 17 | | | | | 13 | 4 |
+| Its slowest 1% | 646 | | | | | 463 | 175 |
+
+| The machines' time in that run | Nodes | Kernel and tunnel outside them | Generators | Waiting for disks | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| | 35% | 21% | 4% | 2% | 10% | 28% |
+
+Within the nodes, system calls, futexes and the Go scheduler took about two fifths, and applying commands 8%. They wrote 847 MB/s to disk for 58 MB/s of new content.
+
+**The slowest requests waited for one host.** In three runs, 47%, 56% and 49% of the requests over 50 ms waited longest for the same host of 400, mostly in `resolve`.
+All sampled failures of the two overloaded runs were in the busiest project, so that host probably led its newest paths. Their shard had at most 2,700 requests a second,
+which is below `--split-rate`, and no shard split in any run. Among 1,000 nodes it left some clients without an answer for 30 s. At 15,000 saves a second, the VMs were 7% idle
+and logged 1,893 elections.
+
+| Other phases on 400 hosts | Result |
+|---|---|
+| Fill of a new cluster, in batches of 200 | 39,000 files/s, where 16 hosts made 17,000. After a minute it had at most 18 namespace shards. |
+| 97 jobs/s of 3 to 200 small files | p50 96 ms, p99 606 ms, on 70 cores |
+| 230 saves/s with a mean of 11 MB, and three reads each | Small new saves: p50 38 ms, p99 561 ms. New files from 32 MiB: p50 1 s, p99 17 s. 78 cores, and 4.7 GB/s on the network. |
+| 5,000 agents save one new 256 MiB layer in a minute | One upload. Duplicates: p50 26 ms, and a p99 of 111 to 763 ms in each 5 s after the first. |
+| 2,000 agents read it at once | Half of the machines had finished after 12 s, 90% after 17 s, and the last after 34 s. Hashing and moving the bytes takes a calculated 7 s of all cores. |
+| All nodes are killed and restarted | Half were ready after 1.9 s, 90% after 2.3 s, and the last after 3.3 s. |
+| 600 nodes join | All were ready within 5 s. |
+
+Without any fault, `status` was unhealthy for most of the first 14 minutes, and each minute at the design peak logged about 400 elections, 400 snapshots and 400 timeouts
+of the watermark. Up to 16 nodes in a phase found themselves slow.
+
+## The question for separate machines
+
+On one machine, the nodes share their cores and their disk, and a message costs no more than a wakeup. That leaves two questions.
+
+1. Do `scripts/fleet.sh` and the `fleet` workloads repeat the run above on separate machines, with nothing else?
+2. With a core for each node and the load of the design peak on each core, how do the latencies over their limits, the CPU time and the disk bytes of the present code compare with e0dbde8's?
+   Does one host still hold up the slow requests, and what happens at three times that load?
+
+A save involves about 15 hosts. With 96 nodes, those seldom coincide and a link seldom carries two frames at once, as with 400. So 24 VMs of 4 cores suffice. With `--projects 6`,
+their busiest project gets the 450 saves a second that it had at full size.
