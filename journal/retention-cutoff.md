@@ -25,7 +25,7 @@ The cost is space. The bound of 2N items is gone, a forgotten pause deletes noth
 | A restore over an existing link | Drops its creation | Keeping it is safe for a file. But an image that loses its tag to a restore would then newly count as untagged, and displace another. |
 | A directory with a restored file | Has no creation | Ignoring that file lets one added report make an old build the newest. |
 | The age of a directory | Starts at its last write | An age for each file deletes a build and leaves its late report. Reads still count for each file, because the blocks have no bound for them and a directory would be scanned for each page. |
-| "No creation" in a row | `Created` = 1 ms after 1970 | A new flag could not be written at version 4. The lowest time also survives an overwrite by an old node. |
+| "No creation" in a row | `Created` = 1 ms after 1970 | A new flag could not be written at version 4. A restored file [gets that time only at version 5](bugs/rollback-deleted-a-restored-file.md). |
 | A renewed tag | A flag says that its creation holds | Without it, a renewal reads as a restore. CI jobs pull with tokens that can write, so no tag in use would ever count. |
 | `retention set` on a paused rule | Keeps the pause | A tool that applies its rules hourly would resume them during a restore. |
 | `retention resume PREFIX` | Takes the rules under the prefix | Taking the enclosing ones too, as a pause does, would delete data elsewhere. |
@@ -43,8 +43,8 @@ Old nodes may lead shards, and neither report a row's creation nor honor a pause
 Computing the cutoff from listings would have worked at both versions, but each leader would read the whole prefix every 5 s of a scan. The old
 queries cannot serve either: they report a backup's times as creations.
 
-An old node still applies the old rule to a prefix whose shards it leads. An item that a new node has restored displaces nothing there by its
-creation, and is kept only by its modification time and its new age.
+An old node still applies the old rule to a prefix whose shards it leads. A new node therefore gives a restored file the first write that an
+old node would.
 
 A row of format 4 has no creation if it has a time of restore, a rank from the trash or an estimate. Two cases cannot be recognized. A file that
 was restored and then overwritten has its backup's creation, and one that was restored with a future time has that of the restore. Both are still

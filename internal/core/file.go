@@ -66,8 +66,7 @@ type File struct {
 	Clock *ShardClock `msg:"-"`
 }
 
-// NeverCreated is the File.Created of a link that a restore has written. As the lowest time, it also survives the
-// overwrites of Version4.
+// NeverCreated is the File.Created of a link that a restore has written at Version5.
 const NeverCreated Timestamp = 1
 
 // GetCreated returns RetentionItem.Created: the time of a client's first write since the path was absent or, for a

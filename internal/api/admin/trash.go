@@ -93,13 +93,14 @@ func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
 		return nil, err
 	}
 	ctx := volume.MarkTrashRestore(r.Context())
+	rankTime := cmp.Or(file.RankTime, file.Modified) // The nodes of core.Version4 rank a file by it and by Created.
 	target := volume.Target{
 		Path: file.Path, Attributes: file.Attributes, Precondition: core.Precondition{MustNotExist: needsAbsence},
-		Created: core.NeverCreated, FallbackTrashAge: fallbackTrashAge,
+		Created: cmp.Or(file.Created, rankTime), FallbackTrashAge: fallbackTrashAge,
 	}
 	switch current, err := h.resolveStored(ctx, file.Path); {
 	case errors.Is(err, core.ErrNotFound):
-		target.Modified = cmp.Or(file.RankTime, file.Modified) // The nodes of core.Version4 rank a file by it.
+		target.Modified = rankTime
 	case err != nil:
 		return nil, err
 	case oci.MayRollBack(current):

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"slices"
@@ -40,8 +41,8 @@ func (a restoredAttributes) amendTarget(target *volume.Target, token *auth.Token
 	return nil
 }
 
-// amendTimes accepts "MODIFIED", and "CREATED/MODIFIED[/RANK]" of which only MODIFIED counts. It needs no grant, because
-// retention reads none of these times.
+// amendTimes accepts "MODIFIED", and "CREATED/MODIFIED[/RANK]". It needs no grant, because the age starts at the restore.
+// Only the nodes of core.Version4 read the value of Created, and rank the file by it.
 func (a restoredAttributes) amendTimes(target *volume.Target) error {
 	if a.modified == "" {
 		return nil
@@ -53,8 +54,9 @@ func (a restoredAttributes) amendTimes(target *volume.Target) error {
 			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970",
 				core.ErrInvalid, wire.ModifiedHeader, text)
 		}
-		if index == min(1, len(texts)-1) {
-			target.Modified, target.Created = core.NewTimestamp(parsed), core.NeverCreated
+		if index <= 1 {
+			target.Modified = core.NewTimestamp(parsed)
+			target.Created = cmp.Or(target.Created, target.Modified)
 		}
 	}
 	return nil

@@ -44,7 +44,7 @@ type Target struct {
 	Lifetime time.Duration
 	// Modified, if nonzero and earlier, replaces the time of the save. It is for restores of backups.
 	Modified core.Timestamp
-	// Created restores that field of core.File.
+	// Created, if nonzero, makes the save a restore. Only core.Version4 stores its value.
 	Created core.Timestamp
 	// FallbackTrashAge is nonzero in a restore from the trash. The link that it overwrites goes to the trash for this
 	// age, unless a policy gives another.
