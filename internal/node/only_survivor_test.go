@@ -11,6 +11,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -22,7 +23,12 @@ func TestOnlySurvivorReadsAFileThatTheIndexLacks(t *testing.T) {
 		_, err := cluster.NewCommitDroppingVolume().Put(t.Context(),
 			volume.PutRequest{Target: volume.Target{Path: "a"}, Body: strings.NewReader(text)})
 		require.ErrorIs(t, err, core.ErrOutcomeUnknown)
-		synctest.Wait()
+		time.Sleep(510 * time.Millisecond) // The link reaches all voters, while its acquisition waits at the index.
+		for _, running := range cluster.Nodes {
+			for _, status := range running.Shards.ListStatuses() {
+				require.True(t, status.Descriptor.Kind != shard.Index || status.Counters.Rows == 0, "the index has the content")
+			}
+		}
 		_, err = cluster.Nodes[0].ForceRecovery(t.Context(), stopNodes(cluster, 1, 2))
 		require.NoError(t, err)
 

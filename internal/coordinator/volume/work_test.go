@@ -146,15 +146,15 @@ func TestWorkOfSingleRequests(t *testing.T) {
 				}
 			})
 		}
-		requireWork("new", workCounts{21, 12, 9, 2, 15, 26, 1000}, func(index int) {
+		requireWork("new", workCounts{21, 10.35, 9, 2, 11.6, 22, 920}, func(index int) {
 			m.putFile(index, formatWorkPath("new", index), formatWorkContent(index))
 		})
-		requireWork("duplicate", workCounts{12, 6.2, 7, 1, 9.3, 19, 600}, func(index int) {
+		requireWork("duplicate", workCounts{12, 5.3, 7, 1, 7.5, 17.5, 590}, func(index int) {
 			m.putFile(index, formatWorkPath("duplicate", index), formatWorkContent(index))
 		})
 		// The duplicates have the popularity of the workload small-duplicate.
 		popularity := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, fileCount/20)
-		requireWork("70% duplicates", workCounts{12.9, 7.9, 5, 1.3, 11, 20.5, 760}, func(index int) {
+		requireWork("70% duplicates", workCounts{12.9, 6.8, 5, 1.3, 8.8, 18, 730}, func(index int) {
 			contentIndex := fileCount + index
 			if index%10 < 7 {
 				contentIndex = int(popularity.Uint64())
@@ -164,7 +164,7 @@ func TestWorkOfSingleRequests(t *testing.T) {
 		requireWork("read", workCounts{0, 0.05, 2, 0, 3.2, 6.5, 230}, func(index int) {
 			m.requireContent(index, formatWorkPath("duplicate", index), formatWorkContent(index))
 		})
-		requireWork("delete", workCounts{12, 6.2, 10, 1, 6.2, 13, 450}, func(index int) {
+		requireWork("delete", workCounts{12, 5.3, 10, 1, 4.4, 12, 420}, func(index int) {
 			m.deleteFile(formatWorkPath("duplicate", index))
 		})
 	})
