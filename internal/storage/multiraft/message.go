@@ -109,6 +109,9 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 	switch {
 	case received.Signal == signalWake:
 		r.markActive()
+		if r.failover.cause == causeNewShard && r.raft.BasicStatus().RaftState == raft.StatePreCandidate {
+			r.campaignEagerly(causeNewShard)
+		}
 	case received.Signal == signalNeedSnapshot:
 		r.startSnapshot(received.From)
 	case received.Signal == signalCheckLeader:

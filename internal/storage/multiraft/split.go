@@ -99,7 +99,11 @@ func (r *replica) startRightHalf(created *fsm.State) error {
 		inherited.phase = recovered
 	}
 	right, err := r.store.startReplica(*created, inherited)
-	if err == nil && r.leadership != nil {
+	switch {
+	case err != nil:
+	case r.leadership == nil:
+		right.broadcastSignal(signalWake) // The candidate's request may have preceded this replica.
+	default:
 		r.logger.Info("split", "key", fmt.Sprintf("%q", created.Descriptor.Start), "right", right.id)
 		right.postFunction(func() { right.campaignEagerly(causeNewShard) })
 	}

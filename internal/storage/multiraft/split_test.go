@@ -205,3 +205,20 @@ func TestHasMoreRowsCountsOnlyOwnRange(t *testing.T) {
 		require.False(c, c.findLeader("b").HasMoreRows(2))
 	})
 }
+
+func TestRightHalfElectsAsSoonAsAQuorumHasIt(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 750 * time.Millisecond} {
+		runCluster(t, 3, 3, func(c *testCluster) {
+			c.waitUntilIdle()
+			for _, follower := range []core.NodeID{2, 3} {
+				store := c.stores[follower]
+				require.NoError(c, store.lockRanges(c.Context())) // This holds up the application of the split.
+				time.AfterFunc(delay, store.unlockRanges)
+			}
+			start := time.Now()
+			require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
+			c.waitUntil("the right half has a leader", func() bool { return c.stores[1].ListStatuses()[1].Leader != 0 })
+			require.Less(c, time.Since(start), delay+30*time.Millisecond)
+		})
+	}
+}
