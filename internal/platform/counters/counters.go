@@ -22,6 +22,7 @@ var (
 	RaftMessages  = newCounter("raft_messages", "Messages sent between the replicas of shards.", "type")
 	LogEntries    = newCounter("log_entries", "Log entries that the node has proposed as a leader.", "kind")
 	HedgedCommits = newCounter("hedged_commits", "Late commits for which a leader has asked all followers.").WithLabelValues()
+	ShedRequests  = newCounter("shed_requests", "Requests for an overloaded leader that the node has refused.").WithLabelValues()
 	Elections     = newCounter("elections", "Elections that the node has won.", "cause")
 	Snapshots     = newCounter("snapshots", "Snapshots of the node that a replica has accepted.", "recipient")
 )

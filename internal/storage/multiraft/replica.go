@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -37,6 +38,8 @@ type replica struct {
 	backlog outboxBacklog
 	table   fsm.WriteBackTable
 	clock   shardClock
+	// longIterations is raised when one iteration of the goroutine has kept its inbox waiting.
+	longIterations overloadSignal
 	// awaitsFollowers makes an idle leader check its progress at the normal rate of ticks.
 	awaitsFollowers atomic.Bool
 	// term is hardState.Term. It rises before any message of a term is sent, which view does not.
@@ -162,7 +165,9 @@ func (r *replica) runEventLoop() {
 				messages: work.messages[:0], writes: work.writes[:0], submissions: work.submissions[:0],
 			}
 			r.mu.Unlock()
+			start := time.Now()
 			err = r.processInbox(&work)
+			r.longIterations.recordWait(start, maxIterationDuration)
 			clear(work.messages)
 			clear(work.writes)
 			clear(work.submissions)

@@ -42,6 +42,7 @@ func (s *Store) serveRequest(ctx context.Context, received *routing.Request) (*r
 				return nil, err
 			}
 		}
+		reply.IsOverloaded = reply.Results != nil && r.isOverloaded()
 		r.attachEstimate(reply)
 		latest := r.view.Load()
 		reply.Leader, reply.LeaderTerm = latest.leader, latest.term

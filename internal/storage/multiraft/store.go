@@ -52,6 +52,9 @@ type Config struct {
 	CheckBootID func(node core.NodeID, bootID string) error
 	// IsExpirySuspended, if not nil, returns true while nothing may be deleted for its age.
 	IsExpirySuspended func() bool
+	// IsProcessorSaturated, if not nil, replaces the measurement of the wait for a processor, which is zero on a
+	// simulated clock.
+	IsProcessorSaturated func() bool
 	// NewObserver, if not nil, is called for each replica that is loaded.
 	NewObserver func() Observer
 
@@ -115,6 +118,9 @@ func Open(config Config) (*Store, error) {
 	config.MaxTotalLogBytes = cmp.Or(config.MaxTotalLogBytes, 128<<20)
 	config.MaxBufferedBytes = cmp.Or(config.MaxBufferedBytes, 64<<20)
 	config.MaxOutboxRows = cmp.Or(config.MaxOutboxRows, 32<<10)
+	if config.IsProcessorSaturated == nil {
+		config.IsProcessorSaturated = new(processorMeter).isSaturated
+	}
 	s := &Store{
 		config: config, endpoint: config.Router.Endpoint(), shards: config.Router.Map(), replicas: map[shard.ID]*replica{},
 		snapshotSlots: semaphore.NewWeighted(maxOutgoingSnapshots), rangeLock: semaphore.NewWeighted(1),

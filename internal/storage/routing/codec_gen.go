@@ -428,8 +428,8 @@ func (z *Request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		o, err = z.Results[za0001].MarshalMsg(o)
@@ -483,6 +483,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LatestTime")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsOverloaded)
 	return
 }
 
@@ -633,6 +634,14 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsOverloaded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOverloaded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -666,7 +675,7 @@ func (z *Response) Msgsize() (s int) {
 	} else {
 		s += 1 + z.LeaderTime.Origin.Msgsize() + msgp.Int64Size
 	}
-	s += z.LikelyTime.Msgsize() + z.LatestTime.Msgsize()
+	s += z.LikelyTime.Msgsize() + z.LatestTime.Msgsize() + msgp.BoolSize
 	return
 }
 

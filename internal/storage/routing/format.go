@@ -72,6 +72,8 @@ type Response struct {
 	// LikelyTime and LatestTime (clock.go) accompany the Results of a namespace shard.
 	LikelyTime core.Timestamp
 	LatestTime core.Timestamp
+	// IsOverloaded means that the requests queue at the leader (window.go). It is false in version 4.
+	IsOverloaded bool
 }
 
 // Result is the outcome of an Operation.

@@ -37,6 +37,7 @@ type route struct {
 	readIndexEnd atomic.Pointer[time.Time]
 	// leaderTime, if not nil, is the last response.LeaderTime.
 	leaderTime atomic.Pointer[WriteTime]
+	window     window
 }
 
 func (r *route) getLeader() core.NodeID { return core.NodeID(r.leader.Load()) }

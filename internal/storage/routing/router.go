@@ -103,8 +103,14 @@ func (r *Router) executeUntil(ctx context.Context, deadline time.Time, kind shar
 			return
 		case target == nil:
 			cause = errors.New("the shard map does not cover the key")
-		default:
+		case kind == shard.Control || GetMaxDelay(ctx) > 0 || getTaskOrigin(ctx) != nil: // Their senders bound these.
 			calls, cause = r.sendAttempt(ctx, deadline, target, calls)
+		case target.window.acquireSlot(ctx, len(calls)):
+			calls, cause = r.sendAttempt(ctx, deadline, target, calls)
+			target.window.releaseSlot()
+		default:
+			failCalls(kind, calls, errors.Join(errOverloaded, ctx.Err()))
+			return
 		}
 	}
 }
@@ -205,6 +211,7 @@ func (r *Router) sendAttempt(
 	}
 	if maxDelay == 0 {
 		r.endpoint.Silence().RecordCallLatency(time.Since(start))
+		target.window.recordAnswer(start, received.IsOverloaded)
 	}
 	if received.Leader == 0 {
 		target.rotateLeader(leader)

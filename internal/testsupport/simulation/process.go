@@ -66,6 +66,7 @@ func (i *instance) startProcess() {
 	config.Logger = slog.New(divergenceHandler{i.logger.Handler(), i.simulation}).With("at", i.name)
 	config.Address, config.Host, config.Zone = i.address, i.machine.host, i.machine.zone
 	config.Clock = func() time.Time { return time.Now().Add(i.machine.clockOffset) }
+	config.Shard.IsProcessorSaturated = func() bool { return time.Now().Before(i.overloadEnd) }
 	config.Shard.Tasks, config.Shard.NewObserver = []multiraft.Task{p.recordLeadership}, i.newObserver
 	for _, peer := range i.instances {
 		config.JoinAddresses = append(config.JoinAddresses, peer.address)

@@ -69,6 +69,8 @@ type round struct {
 	lastLossAt  time.Time
 	hasBitRot   bool
 	hasLostNode bool
+	// overloadEnd is the time until which all leaders report an overload.
+	overloadEnd time.Time
 	// spareHostCount keeps three of the round's first hosts, because two survive no lost disk.
 	spareHostCount int
 	drainedNodes   []core.NodeID
@@ -147,6 +149,9 @@ func (s *simulation) createCluster() {
 func (s *simulation) runRound(disturb disturbance) {
 	hostCount, _ := countDomains(s.instances)
 	s.round = round{victim: choose(s.instances...), spareHostCount: hostCount - 3, lastLossAt: s.lastLossAt}
+	if drawBool(0.2) {
+		s.overloadEnd = time.Now().Add(s.roundDuration)
+	}
 	s.logger.Info("round starts", "victim", s.victim.name)
 	retained := s.startRetentionClient()
 	s.victim.disk.saveImage()

@@ -28,6 +28,8 @@ var (
 	stallPatch string
 	//go:embed patches/retention.patch
 	retentionPatch string
+	//go:embed patches/overload.patch
+	overloadPatch string
 	// Each section of these files breaks the product in one way, which some seed must catch.
 	// MUTATED is true only in the runs of that section.
 	//go:embed patches/mutations/*.patch
@@ -61,7 +63,7 @@ func listMutations() (parsed []mutation) {
 }
 
 func listHunks(withMutations bool) []overlay.Hunk {
-	hunks := overlay.ParsePatch(runtimePatch + stallPatch + retentionPatch)
+	hunks := overlay.ParsePatch(runtimePatch + stallPatch + retentionPatch + overloadPatch)
 	if withMutations {
 		for _, mutation := range listMutations() {
 			hunks = append(hunks, mutation.hunks...)

@@ -1,0 +1,95 @@
+package multiraft
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
+)
+
+// offerLoad starts an increment every interval, and returns when all have ended. It passes each outcome to visit.
+func (c *testCluster) offerLoad(interval, duration time.Duration, visit func(latency time.Duration, err error)) {
+	var requests sync.WaitGroup
+	var mu sync.Mutex
+	for index := range int(duration / interval) {
+		requests.Go(func() {
+			start := time.Now()
+			_, err := c.sendIncrement(c.newHeader(formatKey(index % 100)))
+			mu.Lock()
+			defer mu.Unlock()
+			visit(time.Since(start), err)
+		})
+		time.Sleep(interval)
+	}
+	requests.Wait()
+}
+
+// serialHandler stands in for one processor that takes serviceTime for each request of a router.
+type serialHandler struct {
+	rpc.Handler
+	serviceTime time.Duration
+	processor   chan struct{}
+	queuedCount atomic.Int64
+}
+
+func (h *serialHandler) ServeCall(ctx context.Context, request []byte) []byte {
+	if !bytes.Contains(request, []byte(routing.ExecuteMethod.GetName())) {
+		return h.Handler.ServeCall(ctx, request)
+	}
+	h.queuedCount.Add(1)
+	h.processor <- struct{}{}
+	time.Sleep(h.serviceTime)
+	<-h.processor
+	h.queuedCount.Add(-1)
+	return h.Handler.ServeCall(ctx, request)
+}
+
+func TestOverloadedLeaderServesItsCapacityAndTheRestIsRefused(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		const serviceTime, duration = 10 * time.Millisecond, 20 * time.Second
+		c.incrementCounter("a", 1)
+		c.waitUntilIdle()
+		leader, term := c.stores[1], c.stores[1].ListStatuses()[0].Term
+		handler := &serialHandler{Handler: leader.endpoint, serviceTime: serviceTime, processor: make(chan struct{}, 1)}
+		leader.config.IsProcessorSaturated = func() bool { return handler.queuedCount.Load() > 2 }
+		c.network.Attach(core.NodeID(1).String(), handler)
+
+		servedCount := 0
+		c.offerLoad(serviceTime/2, duration, func(latency time.Duration, err error) {
+			if err == nil {
+				servedCount++
+				require.Less(c, latency, routing.AttemptTimeout)
+			} else {
+				require.ErrorIs(c, err, core.ErrUnavailable)
+				require.ErrorContains(c, err, "overloaded")
+				require.Less(c, latency, 100*time.Millisecond)
+			}
+		})
+		require.Greater(c, servedCount, int(duration/serviceTime)*9/10)
+		require.Equal(c, term, c.findLeader("a").GetStatus().Term)
+
+		time.Sleep(routing.WindowLifetime)
+		c.offerLoad(time.Microsecond, 30*time.Microsecond, func(_ time.Duration, err error) { require.NoError(c, err) })
+	})
+}
+
+func TestOneLongIterationCausesNoRefusal(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.incrementCounter("a", 1)
+		c.waitUntilIdle()
+		leader := c.stores[1].listReplicas()[0]
+		leader.postFunction(func() { time.Sleep(routing.OverloadLatency + 200*time.Millisecond) })
+		c.offerLoad(5*time.Millisecond, time.Second, func(_ time.Duration, err error) { require.NoError(c, err) })
+		require.True(c, leader.isOverloaded())
+		time.Sleep(overloadSignalLifetime)
+		require.False(c, leader.isOverloaded())
+	})
+}

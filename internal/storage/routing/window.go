@@ -1,0 +1,110 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
+)
+
+// A leader that refused requests itself would spend about half as long on each as on a read, and its peers' messages
+// would wait behind them. It therefore only reports its overload. Each router then limits its requests in flight, and
+// refuses the others. See journal/leader-overload.md.
+
+const (
+	// OverloadLatency is the latency of an overloaded leader's answers above which a router sends it less.
+	OverloadLatency = 500 * time.Millisecond
+	// WindowLifetime is the time without such an answer after which the limit ends.
+	WindowLifetime = 3 * time.Second
+	// windowIncrement is the growth of the limit for each other answer.
+	windowIncrement = 0.25
+	// A request waits for the window the longer, the more work its refusal would discard.
+	minWindowTimeout          = 50 * time.Millisecond
+	windowTimeoutPerOperation = 10 * time.Millisecond
+)
+
+var errOverloaded = errors.New("its leader is overloaded")
+
+// window limits the requests that a router has in flight to one shard. The zero value has no limit. It is safe for
+// concurrent use.
+type window struct {
+	mu            sync.Mutex
+	inFlightCount int
+	// limit is zero or at least 1.
+	limit float64
+	// congestedAt is the time of the last late answer with IsOverloaded, and reactedAt that of the first such answer or
+	// the last decrease of limit.
+	congestedAt, reactedAt time.Time
+	// released, if not nil, is closed when a request ends.
+	released chan struct{}
+}
+
+// acquireSlot reports whether a request of operationCount operations may start. If so, releaseSlot must follow.
+func (w *window) acquireSlot(ctx context.Context, operationCount int) bool {
+	var timeout <-chan time.Time
+	for released := w.tryAcquire(); released != nil; released = w.tryAcquire() {
+		if timeout == nil {
+			timeout = time.After(minWindowTimeout + time.Duration(operationCount)*windowTimeoutPerOperation)
+		}
+		select {
+		case <-released:
+		case <-timeout:
+			coverage.Mark("request for an overloaded leader was refused")
+			counters.ShedRequests.Inc()
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// tryAcquire returns nil if it has taken a slot.
+func (w *window) tryAcquire() (released <-chan struct{}) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.limit != 0 && time.Since(w.congestedAt) > WindowLifetime {
+		w.limit = 0
+	}
+	if w.limit == 0 || w.inFlightCount < int(w.limit) {
+		w.inFlightCount++
+		return nil
+	}
+	if w.released == nil {
+		w.released = make(chan struct{})
+	}
+	return w.released
+}
+
+func (w *window) releaseSlot() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.inFlightCount--
+	if w.released != nil {
+		close(w.released)
+		w.released = nil
+	}
+}
+
+// recordAnswer halves the limit at most once for each round trip. The first late answers change nothing, because a
+// pause of the leader causes those too.
+func (w *window) recordAnswer(sentAt time.Time, isOverloaded bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !isOverloaded || time.Since(sentAt) <= OverloadLatency {
+		if w.limit != 0 {
+			w.limit += windowIncrement
+		}
+		return
+	}
+	now := time.Now()
+	if sentAt.Sub(w.congestedAt) > WindowLifetime {
+		w.reactedAt = now
+	} else if sentAt.After(w.reactedAt) {
+		w.reactedAt, w.limit = now, max(float64(w.inFlightCount)/2, 1)
+	}
+	w.congestedAt = now
+}
