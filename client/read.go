@@ -30,6 +30,9 @@ type File struct {
 	Metadata    map[string]string `json:"metadata,omitempty"`
 	// Headers holds what an S3 client has stored besides Metadata, such as "cache-control". Stat and Get omit it.
 	Headers map[string]string `json:"headers,omitempty"`
+	// Created is the time of the first save of a path that was overwritten since, and not restored. Only List
+	// returns it.
+	Created time.Time `json:"created,omitzero"`
 	// Latin1Headers names the attributes, such as "x-amz-meta-author", that an S3 client has stored in ISO 8859-1, and
 	// that the other fields hold in UTF-8. Stat and Get omit it.
 	Latin1Headers []string `json:"latin1_headers,omitempty"`

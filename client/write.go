@@ -30,6 +30,8 @@ type WriteOptions struct {
 	Metadata map[string]string
 	// Modified, unless zero, restores that field of a File. The save then does not count as a creation for retention.
 	Modified time.Time
+	// Created restores that field of a File for the nodes of cluster version 4, which rank by it. It needs Modified.
+	Created time.Time
 	// Headers restores that field of a File, and needs the admin grant.
 	Headers map[string]string
 	// IfMatch requires that the path has this SHA-256, or for "*" that it exists.
@@ -155,6 +157,9 @@ func setRestoredAttributes(header http.Header, options *WriteOptions) {
 func formatRestoredAttributes(options *WriteOptions) (modified, headers string) {
 	if !options.Modified.IsZero() {
 		modified = options.Modified.Format(time.RFC3339Nano)
+	}
+	if !options.Created.IsZero() {
+		modified = options.Created.Format(time.RFC3339Nano) + "/" + modified
 	}
 	stored := url.Values{}
 	for name, value := range options.Headers {

@@ -13,7 +13,8 @@ has no creation for the cutoff, because of its time of restore.
 **Cost.** Two rows that upgraded nodes write at version 4 now count as the previous release's own do: a restored file that is then overwritten has its
 earlier creation, and one whose backup dates it in the future counts as new.
 
-**Left.** The new client sends no creation, so at version 4 a file that the cluster lacks is created at its modification time. The renewal of a file from
-the trash drops its rank there.
+A backup therefore keeps `created` again, and its restore sends it. Without that, a rerun of an old build would count as created last.
+
+**Left.** At version 4, a backup's restore of a file that had come from the trash drops its earlier rank.
 
 **Test.** `TestRestoreAtVersion4KeepsTheFirstWriteOfAFile`.

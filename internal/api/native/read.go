@@ -23,15 +23,20 @@ type fileBody struct {
 	ContentType   string            `json:"content_type,omitempty"`
 	Metadata      map[string]string `json:"metadata,omitempty"`
 	Headers       map[string]string `json:"headers,omitempty"`
+	Created       time.Time         `json:"created,omitzero"`
 	Latin1Headers []string          `json:"latin1_headers,omitempty"`
 }
 
 func newFileBody(file core.File) fileBody {
-	return fileBody{
+	body := fileBody{
 		Path: file.Path, Size: file.Size, SHA256: file.Fingerprint.String(), Modified: file.Modified.Time(),
 		ContentType: decodeHeaderValue(file.Attributes.ContentType), Metadata: extractUserMetadata(file.Attributes),
 		Headers: extractStoredHeaders(file.Attributes), Latin1Headers: listLatin1Headers(file.Attributes),
 	}
+	if file.Created > core.NeverCreated {
+		body.Created = file.Created.Time()
+	}
+	return body
 }
 
 func (h handler) serveFile(w http.ResponseWriter, r *http.Request, text string) error {

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
@@ -113,6 +114,7 @@ func (c testCluster) readState() clusterState {
 	ctx, state := c.t.Context(), clusterState{tagsByDigest: map[string][]string{}}
 	for entry, err := range c.remote.List(ctx, client.ListOptions{Prefix: "team/"}) {
 		require.NoError(c.t, err)
+		entry.Created = time.Time{} // A restored file has none.
 		state.files = append(state.files, entry.File)
 	}
 	for images, err := range paging.WalkRepositories(ctx, c.remote, "team/") {

@@ -26,7 +26,7 @@ func (r *restorer) restoreFile(ctx context.Context, file *client.File) error {
 // buildOptions returns the options that create file if its path is absent.
 func (r *restorer) buildOptions(file *client.File) *client.WriteOptions {
 	options := &client.WriteOptions{
-		SHA256: file.SHA256, Modified: file.Modified, TrustsSHA256: true, IfNoneMatch: "*",
+		SHA256: file.SHA256, Modified: file.Modified, Created: file.Created, TrustsSHA256: true, IfNoneMatch: "*",
 		Metadata: map[string]string{}, Headers: map[string]string{},
 	}
 	// An old backup has no Latin1Headers, but only a conversion can have made its attributes exceed the limit.

@@ -40,6 +40,10 @@ func TestRestoreAtVersion4KeepsTheFirstWriteOfAFile(t *testing.T) {
 		requireFirstWrite("a backup")
 
 		cluster.deleteResources("/v1/files/" + path)
+		cluster.restoreSummary(summary, options, RestoreMode{})
+		requireFirstWrite("a backup, into an absent path")
+
+		cluster.deleteResources("/v1/files/" + path)
 		cluster.restoreTrashed(path)
 		requireFirstWrite("the trash")
 
