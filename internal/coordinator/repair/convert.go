@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -18,10 +19,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// conversionDelayEpochs is the number of whole epochs for which new content keeps its two replicas. Most
+// conversionDelayEpochs is the number of whole epochs for which new content keeps its replicas. Most
 // duplicates and reads of a storm come in that time, and so do the deletes of temporary files.
 const conversionDelayEpochs = 1
 
@@ -45,8 +45,9 @@ type converter struct {
 	slots      *semaphore.Weighted
 	running    sync.WaitGroup
 	warning    rate.Sometimes
-	// cursors has the key at which to continue in each class that the last pass has not finished.
-	cursors map[redundancy.Class]shard.Key
+	// sweeps has the state of each class that the last pass has found. hasWork means that it has not finished one.
+	sweeps  map[redundancy.Class]*sweep
+	hasWork bool
 }
 
 // convertReplicas is the task that encodes replicated content or changes its number of replicas, and
@@ -62,8 +63,9 @@ func (r *Repairer) convertCodes(ctx context.Context, leader *multiraft.Leader) {
 
 func (c *converter) runPasses(ctx context.Context) {
 	defer c.running.Wait()
+	defer c.oldestEpochs.Delete(c)
 	c.warning.Interval = retryInterval
-	for ctx.Err() == nil && (len(c.cursors) > 0 || core.Sleep(ctx, c.epochs.Interval()/2)) {
+	for ctx.Err() == nil && (c.hasWork || core.Sleep(ctx, c.epochs.Interval()/2)) {
 		_, membersChanged := c.config.Members.ListMembers()
 		shardChanged := c.leader.Changed()
 		c.conversionFailures.forgetFailures(func(fingerprint core.Fingerprint) bool {
@@ -72,10 +74,15 @@ func (c *converter) runPasses(ctx context.Context) {
 		var classes []redundancy.Class
 		err := c.leader.Read(func(reader *fsm.Reader) { classes = index.ListClasses(reader) })
 		classes = slices.DeleteFunc(classes, func(class redundancy.Class) bool { return !c.needsConversion(class) })
-		cursors := c.cursors
-		c.cursors = map[redundancy.Class]shard.Key{}
+		previous, oldestEpoch := c.sweeps, core.Epoch(math.MaxUint64)
+		c.sweeps, c.hasWork = map[redundancy.Class]*sweep{}, false
 		for _, class := range classes {
-			err = cmp.Or(err, c.convertClass(ctx, class, cursors[class]))
+			c.sweeps[class] = cmp.Or(previous[class], new(newSweep(0, math.MaxUint64)))
+			err = cmp.Or(err, c.convertClass(ctx, class, c.sweeps[class]))
+			oldestEpoch = min(oldestEpoch, c.sweeps[class].getOldestEpoch())
+		}
+		if !c.isRecoding {
+			c.oldestEpochs.Store(c, oldestEpoch)
 		}
 		c.leader.LogFailure(ctx, "convert content", err)
 		if err == nil && len(classes) == 0 {
@@ -99,20 +106,23 @@ func (c *converter) countSlots(stored core.Content) int64 {
 }
 
 // convertClass does not wait for its last conversions, so that a large file delays no other.
-func (c *converter) convertClass(ctx context.Context, class redundancy.Class, next shard.Key) error {
+func (c *converter) convertClass(ctx context.Context, class redundancy.Class, current *sweep) error {
 	start := time.Now()
-	dueEpoch := max(c.epochs.Now(), conversionDelayEpochs) - conversionDelayEpochs
-	for hasNext := true; hasNext && c.needsConversion(class); hasNext = next != "" {
+	maxDueEpoch := max(c.epochs.Now(), conversionDelayEpochs) - conversionDelayEpochs
+	for hasWork := true; hasWork && c.needsConversion(class); {
 		if time.Since(start) > maxClassDuration {
-			c.cursors[class] = next
+			c.hasWork = true
 			break
 		}
-		var page []core.Content
-		err := c.leader.Read(func(reader *fsm.Reader) { page, next = index.ReadClass(reader, class, next, dueEpoch) })
+		var page index.ClassPage
+		err := c.leader.Read(func(reader *fsm.Reader) {
+			page = index.ReadClass(reader, class, current.next, min(current.dueEpoch, maxDueEpoch))
+		})
 		if err != nil {
 			return err
 		}
-		for _, stored := range c.addThirdReplicas(ctx, class, page) {
+		hasWork = current.recordPage(page, maxDueEpoch)
+		for _, stored := range c.addThirdReplicas(ctx, class, page.Contents) {
 			if err := c.slots.Acquire(ctx, c.countSlots(stored)); err != nil {
 				return err
 			}
@@ -120,6 +130,17 @@ func (c *converter) convertClass(ctx context.Context, class redundancy.Class, ne
 		}
 	}
 	return nil
+}
+
+// GetBacklogAge returns about how long ago the oldest content was saved that awaits its first code or its third replica, in
+// the index shards that this node leads.
+func (r *Repairer) GetBacklogAge() time.Duration {
+	now := r.epochs.Now()
+	oldest := now
+	for _, epoch := range r.oldestEpochs.Range {
+		oldest = min(oldest, epoch.(core.Epoch))
+	}
+	return time.Duration(now-oldest) * r.epochs.Interval()
 }
 
 // convertContent takes over the slots of stored.

@@ -61,6 +61,8 @@ type Repairer struct {
 	isPassFailing atomic.Bool
 	// measurements maps the *shard.Leader of each led index shard to its last measurement.
 	measurements sync.Map
+	// oldestEpochs maps the *converter of replicas of each led index shard to the lowest commit epoch of its backlog.
+	oldestEpochs sync.Map
 	// urgentJobs passes on-demand repairs to a leader's task, which owns their goroutines.
 	urgentJobs chan *job
 

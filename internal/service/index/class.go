@@ -15,8 +15,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// classPageSize is the number of entries in one read of a background scan.
-const classPageSize = 64
+const (
+	// classPageSize is the number of entries in one read of a background scan.
+	classPageSize = 64
+	// maxClassPageRows bounds those that such a read examines, if it omits most.
+	maxClassPageRows = 16 * classPageSize
+)
 
 // GetClass returns the properties on which the target scheme of the entry depends. Until the stored size
 // is known, it assumes that the content does not compress.
@@ -99,20 +103,36 @@ func scanClass(reader *fsm.Reader, class redundancy.Class, first shard.Key) iter
 	return reader.ScanUntil(start, fsm.Row{Table: classTable, Partition: start.Partition + 1})
 }
 
-// ReadClass returns a page of the content of class from the key first onward, and the key at which to
-// continue, or "". It omits content that was committed in dueEpoch or later.
-func ReadClass(
-	reader *fsm.Reader, class redundancy.Class, first shard.Key, dueEpoch core.Epoch,
-) (page []core.Content, next shard.Key) {
+// ClassPage is a part of the entries of one class.
+type ClassPage struct {
+	Contents []core.Content
+	// Next is the key at which to continue, or "".
+	Next shard.Key
+	// OldestEpoch is the lowest in which an entry of the page was committed, and OldestOmittedEpoch that of an omitted
+	// one. They are math.MaxUint64 without such an entry.
+	OldestEpoch, OldestOmittedEpoch core.Epoch
+}
+
+// ReadClass returns a page of the content of class from the key first onward. It omits content that was committed in
+// dueEpoch or later.
+func ReadClass(reader *fsm.Reader, class redundancy.Class, first shard.Key, dueEpoch core.Epoch) ClassPage {
+	page, rowCount := ClassPage{OldestEpoch: math.MaxUint64, OldestOmittedEpoch: math.MaxUint64}, 0
 	for row := range scanClass(reader, class, first) {
-		if len(page) == classPageSize {
-			return page, row.Key
+		if rowCount++; len(page.Contents) == classPageSize || rowCount > maxClassPageRows {
+			page.Next = row.Key
+			break
 		}
-		if entry, exists := getEntry(reader, row.Key); exists && entry.ReleaseEpoch < dueEpoch {
-			page = append(page, entry.ToContent(DecodeKey(row.Key)))
+		entry, exists := getEntry(reader, row.Key)
+		if !exists {
+			continue
+		}
+		if page.OldestEpoch = min(page.OldestEpoch, entry.ReleaseEpoch); entry.ReleaseEpoch < dueEpoch {
+			page.Contents = append(page.Contents, entry.ToContent(DecodeKey(row.Key)))
+		} else {
+			page.OldestOmittedEpoch = min(page.OldestOmittedEpoch, entry.ReleaseEpoch)
 		}
 	}
-	return page, ""
+	return page
 }
 
 // ClassifyEntries gives a row in classTable to the leader's entries that format 1 has written. A marker
