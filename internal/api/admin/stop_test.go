@@ -62,7 +62,7 @@ func TestStopCheckWaitsForTheFinalScheme(t *testing.T) {
 	runWithSamples(t, func(t *testing.T, f *fixture) {
 		f.WaitForBalancedLeaders()
 		f.saveFile("new", "new")
-		time.Sleep(100 * time.Millisecond)
+		time.Sleep(1500 * time.Millisecond)
 		// This leaves the state of a save whose third host has failed.
 		change := index.Relisting{Expected: f.locateContent("new"), IsFinal: true, Epoch: f.Nodes[0].Endpoint.Epochs().Now()}
 		replicas := change.Expected.Replicas[:2]

@@ -15,15 +15,9 @@ import (
 // to the entry of a client's command.
 const maxGatheredCount = 64
 
-// GetGatheringDelay returns the argument of routing.WithMaxDelay for background commands. It is a fraction of an epoch,
-// so that it hardly holds the watermark back. A leader of version 4 gathers nothing.
+// GetGatheringDelay is that of routing.Router.
 func (l *Leader) GetGatheringDelay() time.Duration {
-	const maxDelay, delaysPerEpoch = time.Second, 4
-	endpoint := l.replica.store.endpoint
-	if !endpoint.Versions().IsActive(core.Version5) {
-		return 0
-	}
-	return min(endpoint.Epochs().Interval()/delaysPerEpoch, maxDelay)
+	return l.Router().GetGatheringDelay()
 }
 
 // gatheredCommands are the submissions that wait for an entry. replica.mu guards them.

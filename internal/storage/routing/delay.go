@@ -3,6 +3,8 @@ package routing
 import (
 	"context"
 	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 type maxDelayKey struct{}
@@ -17,4 +19,14 @@ func WithMaxDelay(ctx context.Context, maxDelay time.Duration) context.Context {
 func GetMaxDelay(ctx context.Context) time.Duration {
 	maxDelay, _ := ctx.Value(maxDelayKey{}).(time.Duration)
 	return maxDelay
+}
+
+// GetGatheringDelay returns the argument of WithMaxDelay for background commands. It is a fraction of an epoch, so that
+// it hardly holds the watermark back. A leader of version 4 gathers nothing.
+func (r *Router) GetGatheringDelay() time.Duration {
+	const maxDelay, delaysPerEpoch = time.Second, 4
+	if !r.endpoint.Versions().IsActive(core.Version5) {
+		return 0
+	}
+	return min(r.endpoint.Epochs().Interval()/delaysPerEpoch, maxDelay)
 }
