@@ -33,6 +33,10 @@ func (n *Node) measureUsage() control.Usage {
 	if n.config.ListSecretIDs != nil {
 		secretIDs = n.config.ListSecretIDs()
 	}
+	var backlogSeconds int64
+	if n.Endpoint.Versions().IsActive(core.Version5) {
+		backlogSeconds = int64(n.Repairer.GetBacklogAge().Seconds())
+	}
 	return control.Usage{
 		ContentBytes:      usage.ContentBytes,
 		BlobCount:         usage.BlobCount,
@@ -61,6 +65,7 @@ func (n *Node) measureUsage() control.Usage {
 		MoveQueuedCount:        n.Blobs.CountQueuedMoves(),
 		BinaryVersion:          core.GetVersion(),
 		SecretIDs:              secretIDs,
+		EncodingBacklogSeconds: backlogSeconds,
 		HasConfinedContent: n.Endpoint.Versions().IsActive(core.Version5) &&
 			(n.Repairer.HasConfinedCodes() || n.Maintenance.AwaitsZoneSpace()),
 	}

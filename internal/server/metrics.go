@@ -123,6 +123,8 @@ func (w metricWriter) writeRetention(local *node.Node) {
 func (w metricWriter) writeRedundancy(status *schema.Redundancy) {
 	w.writeGauge("cluster_encodings_queued", "Contents that await their final scheme, and blobs that await a disk.",
 		status.EncodingQueuedCount, nil)
+	w.writeGauge("cluster_encoding_backlog_seconds", "Age of the oldest content that awaits a code or a third replica.",
+		status.EncodingBacklogSeconds, nil)
 	w.writeCounts("cluster_tolerated_host_failures", "Further hosts that can be lost.", "scope", map[string]int64{
 		"all":       int64(status.ToleratedHostFailures),
 		"converged": int64(status.ConvergedToleratedHostFailures),

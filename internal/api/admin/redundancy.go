@@ -21,10 +21,14 @@ func (b *statusBuilder) addRedundancy(survey *control.Survey) {
 			uncertainHosts[member.Host] = true
 		}
 	}
+	var backlogSeconds int64
 	for _, report := range survey.Reports {
 		node := b.nodes[report.Node]
 		if !isAlive(node) {
 			continue
+		}
+		if report.Usage.ContentHealth.QueuedCount > 0 {
+			backlogSeconds = max(backlogSeconds, report.Usage.EncodingBacklogSeconds)
 		}
 		health.Merge(report.Usage.ContentHealth)
 		health.QueuedCount += report.Usage.MoveQueuedCount
@@ -45,6 +49,7 @@ func (b *statusBuilder) addRedundancy(survey *control.Survey) {
 	summary := redundancy.Summarize(members)
 	b.Redundancy = schema.Redundancy{
 		EncodingQueuedCount:            health.QueuedCount,
+		EncodingBacklogSeconds:         backlogSeconds,
 		ToleratedHostFailures:          min(shardTolerance, health.Tolerance),
 		ConvergedToleratedHostFailures: min(shardTolerance, health.ConvergedTolerance),
 		ExpectedToleratedHostFailures:  summary.ExpectedTolerance,

@@ -128,7 +128,10 @@ func TestNewContentGetsItsFinalScheme(t *testing.T) {
 			EncodingQueuedCount: 2, Scheme: "rs(4,2)", ZoneCount: 1,
 			ToleratedHostFailures: 2, ConvergedToleratedHostFailures: 2, ExpectedToleratedHostFailures: 2,
 		}
-		require.Equal(t, expected, f.fetchRedundancy())
+		actual := f.fetchRedundancy()
+		require.LessOrEqual(t, actual.EncodingBacklogSeconds, int64(1))
+		actual.EncodingBacklogSeconds = 0
+		require.Equal(t, expected, actual)
 		require.EqualValues(t, 2,
 			fetchJSON[fsck.Report](f, "GET /v1/fsck").Problems[string(fsck.AwaitingEncoding)].Count)
 

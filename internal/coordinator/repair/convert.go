@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -64,7 +65,7 @@ func (r *Repairer) convertCodes(ctx context.Context, leader *multiraft.Leader) {
 func (c *converter) runPasses(ctx context.Context) {
 	defer c.running.Wait()
 	defer c.oldestEpochs.Delete(c)
-	c.warning.Interval = retryInterval
+	c.warning.Interval, c.sweeps = retryInterval, map[redundancy.Class]*sweep{}
 	for ctx.Err() == nil && (c.hasWork || core.Sleep(ctx, c.epochs.Interval()/2)) {
 		_, membersChanged := c.config.Members.ListMembers()
 		shardChanged := c.leader.Changed()
@@ -74,15 +75,12 @@ func (c *converter) runPasses(ctx context.Context) {
 		var classes []redundancy.Class
 		err := c.leader.Read(func(reader *fsm.Reader) { classes = index.ListClasses(reader) })
 		classes = slices.DeleteFunc(classes, func(class redundancy.Class) bool { return !c.needsConversion(class) })
-		previous, oldestEpoch := c.sweeps, core.Epoch(math.MaxUint64)
-		c.sweeps, c.hasWork = map[redundancy.Class]*sweep{}, false
+		maps.DeleteFunc(c.sweeps, func(class redundancy.Class, _ *sweep) bool { return !slices.Contains(classes, class) })
+		c.publishOldestEpoch()
+		c.hasWork = false
 		for _, class := range classes {
-			c.sweeps[class] = cmp.Or(previous[class], new(newSweep(0, math.MaxUint64)))
+			c.sweeps[class] = cmp.Or(c.sweeps[class], new(newSweep(0, math.MaxUint64)))
 			err = cmp.Or(err, c.convertClass(ctx, class, c.sweeps[class]))
-			oldestEpoch = min(oldestEpoch, c.sweeps[class].getOldestEpoch())
-		}
-		if !c.isRecoding {
-			c.oldestEpochs.Store(c, oldestEpoch)
 		}
 		c.leader.LogFailure(ctx, "convert content", err)
 		if err == nil && len(classes) == 0 {
@@ -122,6 +120,7 @@ func (c *converter) convertClass(ctx context.Context, class redundancy.Class, cu
 			return err
 		}
 		hasWork = current.recordPage(page, maxDueEpoch)
+		c.publishOldestEpoch()
 		for _, stored := range c.addThirdReplicas(ctx, class, page.Contents) {
 			if err := c.slots.Acquire(ctx, c.countSlots(stored)); err != nil {
 				return err
@@ -130,6 +129,16 @@ func (c *converter) convertClass(ctx context.Context, class redundancy.Class, cu
 		}
 	}
 	return nil
+}
+
+func (c *converter) publishOldestEpoch() {
+	oldestEpoch := core.Epoch(math.MaxUint64)
+	for _, current := range c.sweeps {
+		oldestEpoch = min(oldestEpoch, current.getOldestEpoch())
+	}
+	if !c.isRecoding {
+		c.oldestEpochs.Store(c, oldestEpoch)
+	}
 }
 
 // GetBacklogAge returns about how long ago the oldest content was saved that awaits its first code or its third replica, in

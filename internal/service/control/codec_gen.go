@@ -753,8 +753,8 @@ func (z SuspensionVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 26
-	o = append(o, 0xdc, 0x0, 0x1a)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o = msgp.AppendInt64(o, z.ContentBytes)
 	o = msgp.AppendInt64(o, z.BlobCount)
 	o = msgp.AppendInt64(o, z.PendingCount)
@@ -799,6 +799,7 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.HasConfinedContent)
+	o = msgp.AppendInt64(o, z.EncodingBacklogSeconds)
 	return
 }
 
@@ -1045,6 +1046,14 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EncodingBacklogSeconds, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EncodingBacklogSeconds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1067,7 +1076,7 @@ func (z *Usage) Msgsize() (s int) {
 	for za0002 := range z.SecretIDs {
 		s += msgp.StringPrefixSize + len(z.SecretIDs[za0002])
 	}
-	s += z.Space.Msgsize() + msgp.BoolSize
+	s += z.Space.Msgsize() + msgp.BoolSize + msgp.Int64Size
 	return
 }
 

@@ -236,6 +236,8 @@ type Usage struct {
 	// HasConfinedContent means that some content depends on one zone, and that no move of a blob can end that.
 	// It is set from core.Version5.
 	HasConfinedContent bool
+	// EncodingBacklogSeconds is repair.Repairer.GetBacklogAge. It is set from core.Version5.
+	EncodingBacklogSeconds int64
 }
 
 // ReplicaReport describes one shard replica.

@@ -5,6 +5,9 @@ type Redundancy struct {
 	// EncodingQueuedCount is the number of contents that do not have their final scheme, and of blobs that
 	// have yet to move to a --disk.
 	EncodingQueuedCount int64 `json:"encoding_queued_count"`
+	// EncodingBacklogSeconds is how long ago the oldest content was saved that awaits a code or a third replica, in whole
+	// epochs.
+	EncodingBacklogSeconds int64 `json:"encoding_backlog_seconds"`
 	// ToleratedHostFailures is the lowest number of further hosts that any content or shard can lose.
 	// ConvergedToleratedHostFailures omits new content that awaits its final scheme, so it does not fall
 	// under load. ExpectedToleratedHostFailures is what a cluster of this size promises for it.

@@ -23,7 +23,7 @@ func ListFigures(status *schema.Status) []schema.Figure {
 	return append(figures, describeScheme(&status.Redundancy),
 		schema.Figure{
 			Name: "encoding", Label: "Encoding", Value: formatQueue(status.EncodingQueuedCount),
-			Note: "for the final scheme or disk",
+			Note: "for the final scheme or disk" + formatBacklogAge(status.EncodingBacklogSeconds),
 		},
 		schema.Figure{
 			Name: "repair", Label: "Repair", Value: formatQueue(status.RepairQueuedCount),
@@ -79,6 +79,14 @@ func appendNote(figure *schema.Figure, text string) {
 		figure.Note += ", "
 	}
 	figure.Note += text
+}
+
+// formatBacklogAge omits the delay that every encoding has.
+func formatBacklogAge(seconds int64) string {
+	if seconds < 60 {
+		return ""
+	}
+	return fmt.Sprintf("; the oldest was saved %d min ago", seconds/60)
 }
 
 func formatQueue(queuedCount int64) string { return humanize.Comma(queuedCount) + " queued" }
