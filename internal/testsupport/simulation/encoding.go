@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -75,9 +76,16 @@ func disturbEncoding(i *instance) {
 	target.restartAfter(choose(target.killProcess, target.cutPower))
 }
 
-// killAfterSave leaves the third replica of a small file pending, so that its conversion must write another.
-func killAfterSave(i *instance) {
-	sent := i.beginSave(core.Path(i.allocateName("build/new")), i.createContent(1+rand.IntN(blockSize/16)))
-	i.sendSaveTo(context.Background(), i, sent)
-	i.restartAfter(i.killProcess)
+// killDuringSaves starts saves in turn, so that one has sent its link and not yet listed its third replica when their
+// coordinator dies. The conversion must then write another.
+func killDuringSaves(i *instance) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for range stalledSaveCount {
+		sent := i.beginSave(core.Path(i.allocateName("build/new")), i.createContent(1+rand.IntN(blockSize/16)))
+		running.Go(func() { i.sendSaveTo(context.Background(), i, sent) })
+		time.Sleep(i.syncLatency + i.healthyNetwork.MaxDelay)
+	}
+	i.killProcess()
+	i.startProcess()
 }

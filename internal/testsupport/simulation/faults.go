@@ -41,7 +41,7 @@ var infrastructureFaults = []fault{
 	{"concurrent moves of two replicas", moveReplicasConcurrently},
 	{"reads stalled across a reclamation", overwriteDuringReads},
 	{"duplicate save beside unreachable fragments", inLargeCluster(isolateFragmentsBeforeDuplicate)},
-	{"kill before the listing of a third replica", inLargeCluster(killAfterSave)},
+	{"kill before the listing of a third replica", inLargeCluster(killDuringSaves)},
 	{"partition", partitionNetwork},
 	flappingPartition,
 	{"lossy network", degradeNetwork},
