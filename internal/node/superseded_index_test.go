@@ -81,7 +81,7 @@ func TestDeposedLeaderLogsNoReclaim(t *testing.T) {
 		stopOthers := sync.OnceFunc(func() { lost <- stopNodes(cluster, (position+1)%3, (position+2)%3) })
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		index.NewReclaimTask(tracker, func() core.Epoch {
+		index.NewReclaimTask(tracker, nil, func() core.Epoch {
 			stopOthers()
 			return math.MaxUint64
 		})(ctx, leader)

@@ -114,7 +114,7 @@ func (s *Service) ListIndexTasks() []multiraft.Task {
 	return []multiraft.Task{
 		s.runDeletions,
 		index.NewPendingRefTask(s.ResolveRefs),
-		index.NewReclaimTask(s.config.Watermark, s.getReclaimEpoch),
+		index.NewReclaimTask(s.config.Watermark, s.config.Content.Pacers.Removals, s.getReclaimEpoch),
 		s.measureReclaimableBytes,
 	}
 }

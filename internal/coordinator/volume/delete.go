@@ -9,6 +9,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
+	"github.com/wutong-build/dedupvol/internal/platform/pacing"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
@@ -34,6 +35,14 @@ func (v *Volume) DeleteAll(ctx context.Context, requests []DeleteRequest) []erro
 			calls = append(calls, &pathCall[unlink]{path: request.Path, state: unlink{request, &errs[position]}})
 		}
 	}
+	for chunk := range pacing.PaceRemovals(ctx, v.config.Content.Pacers.Removals, calls) {
+		v.runUnlinks(ctx, chunk)
+	}
+	return errs
+}
+
+// runUnlinks repeats the calls that are fenced.
+func (v *Volume) runUnlinks(ctx context.Context, calls []*pathCall[unlink]) {
 	isAnswered := func(call *pathCall[unlink]) bool { return !errors.Is(*call.state.err, core.ErrFenced) }
 	for attempt := 0; attempt < maxAttempts && len(calls) > 0; attempt++ {
 		v.unlinks.runCalls(ctx, calls)
@@ -42,7 +51,6 @@ func (v *Volume) DeleteAll(ctx context.Context, requests []DeleteRequest) []erro
 	for _, call := range calls {
 		*call.state.err = fmt.Errorf("%w: the delete was fenced %d times", core.ErrUnavailable, maxAttempts)
 	}
-	return errs
 }
 
 func (v *Volume) sendUnlinks(ctx context.Context, calls []*pathCall[unlink]) {

@@ -103,6 +103,8 @@ type Pacers struct {
 	Congestion                                    *CongestionControl
 	Bulk                                          *BulkGate
 	Repairs, Encodings, SmallRepairs, SmallCopies *Pacer
+	// Removals counts rows instead of bytes.
+	Removals *Pacer
 }
 
 // NewPacers returns the pacers of a node whose blocks have blockSize bytes.
@@ -124,6 +126,7 @@ func NewPacers(congestion *CongestionControl, blockSize int, hasDisks bool) Pace
 		Encodings:    newPacer(encodingPolicy),
 		SmallRepairs: newPacer(smallRepairPolicy),
 		SmallCopies:  newPacer(smallCopyPolicy),
+		Removals:     &Pacer{congestion: congestion, Policy: removalPolicy, lock: make(chan struct{}, 1)},
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/platform/pacing"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
@@ -82,7 +83,7 @@ func confirmLeader(ctx context.Context, router *routing.Router, key shard.Key) b
 }
 
 // NewReclaimTask returns a task that removes the entries whose last ref was released below getDueEpoch.
-func NewReclaimTask(tracker *watermark.Tracker, getDueEpoch func() core.Epoch) multiraft.Task {
+func NewReclaimTask(tracker *watermark.Tracker, pacer *pacing.Pacer, getDueEpoch func() core.Epoch) multiraft.Task {
 	type reclaimCall = fsm.Call[codec.Empty, codec.Empty]
 	return func(ctx context.Context, leader *multiraft.Leader) {
 		var dueEpoch core.Epoch
@@ -100,10 +101,15 @@ func NewReclaimTask(tracker *watermark.Tracker, getDueEpoch func() core.Epoch) m
 			},
 			Process: func(ctx context.Context, calls []reclaimCall) {
 				lastEpoch := calls[len(calls)-1].Epoch
-				// A forced recovery may suspend reclamation during the wait.
-				if tracker.WaitUntilAbove(ctx, lastEpoch) == nil && confirmLeader(ctx, leader.Router(), calls[0].Key) &&
-					lastEpoch < getDueEpoch() {
-					reclaimCommand.CallBatch(ctx, leader.Router(), calls)
+				if tracker.WaitUntilAbove(ctx, lastEpoch) != nil {
+					return
+				}
+				for chunk := range pacing.PaceRemovals(ctx, pacer, calls) {
+					// A forced recovery may suspend reclamation during either wait.
+					if !confirmLeader(ctx, leader.Router(), chunk[0].Key) || lastEpoch >= getDueEpoch() {
+						return
+					}
+					reclaimCommand.CallBatch(ctx, leader.Router(), chunk)
 				}
 			},
 		}.Run(ctx, leader)
