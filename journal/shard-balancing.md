@@ -28,6 +28,8 @@ the stop and is marked suspect first.
 
 ## Splitting by load
 
+[hot-ranges.md](hot-ranges.md) has replaced the rule of the next paragraph.
+
 The median of the recently requested keys is a poor split key by itself. With one hot key it divides
 nothing, and with a sequential writer it leaves a cold shard behind every interval. A key is used
 only if it still has a quarter of the requests on each side one interval later. Concurrent builds

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/background/retention"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
@@ -11,7 +10,7 @@ import (
 // listLeaderTasks returns the tasks that start on the leader of every shard.
 func (n *Node) listLeaderTasks() []multiraft.Task {
 	tasks := []multiraft.Task{
-		balance.NewTask(n.Mirror, n.Control, n.config.Balance),
+		n.startBalancer(),
 		retention.NewTask(n.Mirror, n.Volume),
 		n.Fsck.NewTask(n.Mirror, n.Control, n.Maintenance),
 		n.Fsck.NewComparisonTask(n.Mirror, n.Maintenance),

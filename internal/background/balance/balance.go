@@ -2,7 +2,8 @@
 //
 // There is no central scheduler. The leader of each shard plans for that shard alone, from its
 // node's mirror of the control state, so repairs continue while the control shard has no quorum.
-// The planners (plan.go, resize.go) do no I/O; task.go executes what they return.
+// The planners (plan.go, resize.go, hot_node.go, split_key.go) do no I/O; task.go executes what they return.
+// Each node also watches the load of the shards that it leads (monitor.go), and directs their tasks.
 package balance
 
 import (
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
@@ -32,51 +34,79 @@ const (
 type Thresholds struct {
 	// SplitRows is the size above which a shard splits.
 	SplitRows int64
-	// SplitRate is the number of operations per second above which a shard splits.
+	// SplitRate is the number of operations per second above which a shard splits even if its node is not hot.
 	SplitRate float64
 	// LargeClusterHosts is the host count from which shards have 5 voters.
 	LargeClusterHosts int
-	// CheckInterval is the period over which size and load are measured (10 s).
+	// CheckInterval is the period of the checks for a split by size and for a merge (10 s).
 	CheckInterval time.Duration
 	// LearnerTimeout is how long a learner may take to catch up (1 minute). It doubles on each expiry.
 	LearnerTimeout time.Duration
 }
 
-// NewTask returns the Task that runs on the leader of every shard.
-func NewTask(mirror *control.Mirror, service *control.Service, thresholds Thresholds) multiraft.Task {
-	thresholds.SplitRows = cmp.Or(thresholds.SplitRows, DefaultSplitRows)
-	thresholds.SplitRate = cmp.Or(thresholds.SplitRate, DefaultSplitRate)
-	thresholds.LargeClusterHosts = cmp.Or(thresholds.LargeClusterHosts, DefaultLargeClusterHosts)
-	thresholds.CheckInterval = cmp.Or(thresholds.CheckInterval, 10*time.Second)
-	thresholds.LearnerTimeout = cmp.Or(thresholds.LearnerTimeout, time.Minute)
-	summaries := new(summaryCache)
-	return func(ctx context.Context, leader *multiraft.Leader) {
-		t := &task{
-			Thresholds: thresholds, mirror: mirror, leader: leader, unpublished: make(chan control.DirectoryEntry, 1),
-			resizer:   resizePlanner{Thresholds: thresholds, operationCount: leader.GetLoad().OperationCount},
-			summaries: summaries,
-		}
-		t.startMeasurement()
-		descriptor := leader.GetStatus().Descriptor
-		t.resizer.SplitRows = computeSplitRows(&descriptor, thresholds.SplitRows)
-		t.resizer.isBusy = mirror.GetDirectoryEntry(descriptor.Kind, descriptor.Start).IsBusy
-		// Publication has its own goroutine, because it blocks while control has no quorum.
-		var publisher sync.WaitGroup
-		publisher.Go(func() {
-			var published control.DirectoryEntry
-			var publishedAt time.Time
-			for entry := range t.unpublished {
-				if isSameEntry(&entry, &published) && time.Since(publishedAt) < thresholds.CheckInterval {
-					continue // only the mirror is behind, and repeats would add to its backlog
-				}
-				err := service.Publish(ctx, entry)
-				if leader.LogFailure(ctx, "publish the descriptor", err); err == nil {
-					published, publishedAt = entry, time.Now()
-				}
-			}
-		})
-		t.runSteps(ctx)
-		close(t.unpublished)
-		publisher.Wait()
+// Config configures a Balancer.
+type Config struct {
+	Thresholds
+	Endpoint *rpc.Endpoint
+	Mirror   *control.Mirror
+	Control  *control.Service
+	// MeasureCPUTime, if not nil, returns the total of the process.
+	MeasureCPUTime func() time.Duration
+}
+
+// Balancer balances the shards that one node leads. It is safe for concurrent use.
+type Balancer struct {
+	config    Config
+	summaries summaryCache
+
+	mu sync.Mutex
+	// shards, windows and busyStarts are the state of monitor.go.
+	shards  map[*multiraft.Leader]*trackedShard
+	windows []nodeLoad
+	// busyStarts holds the first keys of the busy shards that the node's last splits create.
+	busyStarts map[shardStart]bool
+}
+
+// New returns a Balancer, which answers its peers at once.
+func New(config Config) *Balancer {
+	config.SplitRows = cmp.Or(config.SplitRows, DefaultSplitRows)
+	config.SplitRate = cmp.Or(config.SplitRate, DefaultSplitRate)
+	config.LargeClusterHosts = cmp.Or(config.LargeClusterHosts, DefaultLargeClusterHosts)
+	config.CheckInterval = cmp.Or(config.CheckInterval, 10*time.Second)
+	config.LearnerTimeout = cmp.Or(config.LearnerTimeout, time.Minute)
+	b := &Balancer{config: config, shards: map[*multiraft.Leader]*trackedShard{}, busyStarts: map[shardStart]bool{}}
+	loadMethod.Handle(config.Endpoint, b.serveLoad)
+	return b
+}
+
+// RunTask is the multiraft.Task of the leader of every shard.
+func (b *Balancer) RunTask(ctx context.Context, leader *multiraft.Leader) {
+	thresholds, descriptor := b.config.Thresholds, leader.GetStatus().Descriptor
+	t := &task{
+		Thresholds: thresholds, balancer: b, mirror: b.config.Mirror, leader: leader,
+		unpublished: make(chan control.DirectoryEntry, 1), startedAt: time.Now(),
+		resizer: resizePlanner{Thresholds: thresholds, operationCount: leader.CountOperations()},
 	}
+	t.startMeasurement()
+	t.resizer.SplitRows = computeSplitRows(&descriptor, thresholds.SplitRows)
+	t.directives, t.resizer.isBusy = b.trackShard(leader)
+	defer b.untrackShard(leader)
+	// Publication has its own goroutine, because it blocks while control has no quorum.
+	var publisher sync.WaitGroup
+	publisher.Go(func() {
+		var published control.DirectoryEntry
+		var publishedAt time.Time
+		for entry := range t.unpublished {
+			if isSameEntry(&entry, &published) && time.Since(publishedAt) < thresholds.CheckInterval {
+				continue // only the mirror is behind, and repeats would add to its backlog
+			}
+			err := b.config.Control.Publish(ctx, entry)
+			if leader.LogFailure(ctx, "publish the descriptor", err); err == nil {
+				published, publishedAt = entry, time.Now()
+			}
+		}
+	})
+	t.runSteps(ctx)
+	close(t.unpublished)
+	publisher.Wait()
 }

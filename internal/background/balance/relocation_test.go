@@ -120,10 +120,10 @@ func TestIndexShardsSplitAtDifferentSizes(t *testing.T) {
 }
 
 func TestShardNearTheBusyRateStaysBusy(t *testing.T) {
-	planner, current := resizePlanner{Thresholds: Thresholds{SplitRows: 1000, SplitRate: 400}}, measurement{elapsed: 1e9}
+	planner, current := resizePlanner{Thresholds: Thresholds{SplitRows: 1000, SplitRate: 400}}, measurement{elapsed: 1e9, splitRate: 400}
 	var states []bool
 	for _, rate := range []int64{99, 100, 99, 50, 49, 99} {
-		current.load.OperationCount += rate
+		current.operationCount += rate
 		planner.planResize(current)
 		states = append(states, planner.isBusy)
 	}

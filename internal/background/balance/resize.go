@@ -7,17 +7,20 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 const (
 	initialIndexShards = 4
 	maxMergeRows       = 1000
-	// quietChecksToMerge is how many consecutive checks must find a shard nearly empty and not busy.
+	// quietChecksToMerge is how many consecutive checks must find a shard nearly empty and quiet.
 	quietChecksToMerge = 6
-	// minSplitRateFraction is the lowest fraction of Thresholds.SplitRate at which a shard splits.
+	// minSplitRateFraction is the lowest fraction of Thresholds.SplitRate at which a shard splits, or a node is hot.
 	minSplitRateFraction = 1.0 / 16
+	// minPartRateFraction is the lowest such fraction that a split by load leaves to each part. A shard merges only below
+	// quietRateFraction, so no part merges back while its load lasts.
+	minPartRateFraction = 1.0 / 64
+	quietRateFraction   = minPartRateFraction / 2
 )
 
 // ListInitialSplitKeys returns the shard boundaries of a new cluster. Merges keep them.
@@ -40,15 +43,11 @@ func computeSplitRows(descriptor *shard.Descriptor, splitRows int64) int64 {
 
 // measurement describes a shard at the end of one check interval.
 type measurement struct {
-	descriptor shard.Descriptor
-	rowCount   int64
-	load       multiraft.Load
-	elapsed    time.Duration
-	// hasSpareHost means that the cluster has more hosts than busy shards of this kind. Beyond
-	// that, a split only makes the batches of each node smaller.
-	hasSpareHost bool
-	// shardCount covers the shards of this kind.
-	shardCount, hostCount int
+	descriptor               shard.Descriptor
+	rowCount, operationCount int64
+	elapsed                  time.Duration
+	// splitRate is the result of computeSplitRate.
+	splitRate float64
 }
 
 // resize is a change of a shard's range. The zero value is none.
@@ -58,38 +57,23 @@ type resize struct {
 	mergesLeft     bool
 }
 
-// resizePlanner decides on splits and merges from successive measurements of one shard.
+// resizePlanner decides on splits by size and on merges, from successive measurements of one shard.
 type resizePlanner struct {
 	Thresholds
 	operationCount  int64
 	isBusy          bool
 	quietCheckCount int
-	// candidate is the median requested key of the last interval, if that was over the split rate.
-	candidate shard.Key
 }
 
-// planResize splits by load only at a key that has divided the requests for two intervals. That
-// excludes one hot key and a purely sequential writer, which no split helps, but not many
-// concurrent builds with increasing numbers, whose range is split again as it advances.
 func (p *resizePlanner) planResize(m measurement) resize {
 	rate := p.computeRate(m)
-	keys, previous, splitRate := m.load.RecentKeys, p.candidate, p.computeSplitRate(m)
 	// Each change of isBusy can move the shard, so it takes half the rate to end.
-	p.isBusy = rate >= splitRate/4 || p.isBusy && rate >= splitRate/8
-	p.operationCount, p.candidate = m.load.OperationCount, ""
-	if rate >= splitRate && len(keys) > 0 {
-		p.candidate = keys[len(keys)/2]
-	}
-	if p.quietCheckCount++; p.isBusy || m.rowCount > p.getMergeRows() {
+	p.isBusy = isBusyRate(rate, m.splitRate) || p.isBusy && isBusyRate(2*rate, m.splitRate)
+	p.operationCount = m.operationCount
+	if p.quietCheckCount++; rate >= quietRateFraction*p.SplitRate || m.rowCount > p.getMergeRows() {
 		p.quietCheckCount = 0
 	}
-	leftCount, _ := slices.BinarySearch(keys, previous)
-	start := m.descriptor.Start
-	switch {
-	case p.candidate != "" && m.hasSpareHost && isValidBoundary(&m.descriptor, previous) &&
-		4*min(leftCount, len(keys)-leftCount) >= len(keys):
-		p.candidate = ""
-		return resize{splitKey: previous}
+	switch start := m.descriptor.Start; {
 	case m.rowCount > p.SplitRows:
 		return resize{splitsAtMedian: true}
 	case p.quietCheckCount >= quietChecksToMerge && start != "" &&
@@ -99,16 +83,14 @@ func (p *resizePlanner) planResize(m measurement) resize {
 	return resize{}
 }
 
+func isBusyRate(rate, splitRate float64) bool { return rate >= splitRate/4 }
+
 // getMergeRows returns the size up to which a quiet shard merges.
 func (p *resizePlanner) getMergeRows() int64 { return min(maxMergeRows, p.SplitRows/8) }
 
 // computeRate returns the operations per second since the last call of planResize.
 func (p *resizePlanner) computeRate(m measurement) float64 {
-	return float64(m.load.OperationCount-p.operationCount) / m.elapsed.Seconds()
-}
-
-func (p *resizePlanner) isOverSplitRate(m measurement) bool {
-	return p.computeRate(m) >= p.computeSplitRate(m)
+	return float64(m.operationCount-p.operationCount) / m.elapsed.Seconds()
 }
 
 // correctRowCount lowers estimate, the shard's inexact row counter, if a short scan by hasMoreRows
@@ -130,11 +112,11 @@ func (p *resizePlanner) correctRowCount(estimate int64, hasMoreRows func(limit i
 
 // computeSplitRate lowers the rate while a large cluster has fewer shards than hosts. A slow host
 // saturates below SplitRate, and would otherwise limit a cluster in which most hosts lead nothing.
-func (p *resizePlanner) computeSplitRate(m measurement) float64 {
-	if m.hostCount < p.LargeClusterHosts || m.hostCount <= m.shardCount {
-		return p.SplitRate
+func (t *Thresholds) computeSplitRate(shardCount, hostCount int) float64 {
+	if hostCount < t.LargeClusterHosts || hostCount <= shardCount {
+		return t.SplitRate
 	}
-	return p.SplitRate * max(float64(m.shardCount)/float64(m.hostCount), minSplitRateFraction)
+	return t.SplitRate * max(float64(shardCount)/float64(hostCount), minSplitRateFraction)
 }
 
 // isValidBoundary rejects the routing keys of scans, which need not be keys of rows.

@@ -32,7 +32,7 @@ func (c *retainedRowCounter) adjustResize(
 			return planned, err
 		}
 	}
-	maxGrowth := maxRetainedRowsPerOperation * (m.load.OperationCount - c.operationCount)
+	maxGrowth := maxRetainedRowsPerOperation * (m.operationCount - c.operationCount)
 	mayBeTooLarge := maxGrowth > planner.SplitRows/4 && m.rowCount+c.rowCount+maxGrowth > planner.SplitRows
 	if c.generation == m.descriptor.Generation && !mayBeTooLarge {
 		return resize{}, nil
@@ -44,7 +44,7 @@ func (c *retainedRowCounter) adjustResize(
 		splitKey, err = leader.FindRetainedMedianKey(m.rowCount+rowCount, 2*planner.getMergeRows())
 	}
 	if err == nil && splitKey == "" { // A split that fails is planned again.
-		*c = retainedRowCounter{m.descriptor.Generation, m.load.OperationCount, rowCount}
+		*c = retainedRowCounter{m.descriptor.Generation, m.operationCount, rowCount}
 	}
 	return resize{splitKey: splitKey}, err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/core/ring"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
@@ -19,8 +20,9 @@ const (
 	actionTimeout = 10 * time.Second
 	// transferTimeout is how long a handover gets before the leader plans again.
 	transferTimeout = 2 * time.Second
-	// overloadCheckInterval replaces Thresholds.CheckInterval before a slow leader hands over.
-	overloadCheckInterval = 500 * time.Millisecond
+	// minSlowTerm is how long a slow node leads a shard above its split rate. If the shard's own load makes each of its
+	// leaders slow, none would otherwise last for the samples that a split needs.
+	minSlowTerm = (minWindowCount + 2) * loadInterval
 	// maxLagWait is how long a move waits for a lagging voter before it removes that one instead.
 	maxLagWait = 10 * time.Second
 )
@@ -28,9 +30,11 @@ const (
 // task balances one shard for one leadership term.
 type task struct {
 	Thresholds
-	mirror    *control.Mirror
-	leader    *multiraft.Leader
-	summaries *summaryCache
+	mirror     *control.Mirror
+	leader     *multiraft.Leader
+	balancer   *Balancer
+	directives <-chan directive
+	startedAt  time.Time
 	// unpublished holds the newest entry that the directory lacks.
 	unpublished chan control.DirectoryEntry
 
@@ -78,6 +82,8 @@ func (t *task) runSteps(ctx context.Context) {
 		select {
 		case <-time.After(t.runStep(ctx)):
 		case <-membersChanged:
+		case received := <-t.directives:
+			t.leader.LogFailure(ctx, "spread the load", t.executeDirective(ctx, received))
 		case <-ctx.Done():
 		}
 	}
@@ -88,7 +94,7 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 	if !time.Now().Before(t.checkAt) {
 		t.leader.LogFailure(ctx, "split or merge", t.resizeShard(ctx))
 	}
-	summary, untilCheck := t.summaries.getSummary(t.mirror), time.Until(t.checkAt)
+	summary, untilCheck := t.balancer.getSummary(), time.Until(t.checkAt)
 	version := planVersion{summary.mirrorChanged, t.leader.GetStatus().Descriptor.Generation, t.resizer.isBusy}
 	if version == t.settledVersion {
 		return untilCheck
@@ -115,8 +121,13 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 		return min(moveDelay, untilCheck)
 	}
 	t.pendingMove, t.destination = action{}, current.destination
-	if next.operation == transferLeadership && current.members[current.leader].IsSlow {
-		t.leader.LogFailure(ctx, "split before a handover", t.splitIfOverloaded(ctx))
+	if next.operation == transferLeadership {
+		switch {
+		case next.isOptional && !t.balancer.mayHandOver(ctx, t.leader, next.node):
+			return min(untilCheck, max(time.Since(t.startedAt), loadInterval))
+		case current.members[current.leader].IsSlow && t.awaitsSplit():
+			return pollDelay
+		}
 	}
 	if err := t.executeAction(ctx, &current.descriptor, next); err != nil {
 		t.leader.LogFailure(ctx, "change replicas", err)
@@ -229,30 +240,40 @@ func (t *task) executeAction(ctx context.Context, descriptor *shard.Descriptor, 
 	}
 }
 
-// splitIfOverloaded precedes the handover of a slow leader. If the shard's own load makes each of its leaders
-// slow, none of them would last for the two regular checks that a split needs.
-func (t *task) splitIfOverloaded(ctx context.Context) error {
-	if current := t.takeMeasurement(); current.elapsed == 0 || !t.resizer.isOverSplitRate(current) {
-		return nil
+// executeDirective ignores a directive that a change of the shard has outdated.
+func (t *task) executeDirective(ctx context.Context, received directive) error {
+	t.resizer.isBusy = t.resizer.isBusy || received.isBusy
+	switch status := t.leader.GetStatus(); {
+	case status.IsFrozen || status.Descriptor.End != received.end:
+	case received.splitKey != "":
+		coverage.Mark("shard split by load")
+		if err := t.leader.Split(ctx, received.splitKey); !errors.Is(err, core.ErrPrecondition) {
+			return err
+		}
+	case received.successor != 0 && time.Now().After(t.backoffEnd):
+		replicas, err := t.leader.ListCurrentReplicas(ctx)
+		if !slices.ContainsFunc(replicas, func(replica shard.Replica) bool { return replica.Node == received.successor }) {
+			return err
+		}
+		coverage.Mark("hot node handed over")
+		return t.executeAction(ctx, &status.Descriptor, action{operation: transferLeadership, node: received.successor})
 	}
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	err := t.resizeShard(ctx)
-	if err != nil || t.resizer.candidate == "" || !core.Sleep(ctx, overloadCheckInterval) {
-		return err
-	}
-	return t.resizeShard(ctx)
+	return nil
+}
+
+// awaitsSplit reports whether a slow leader postpones its handover.
+func (t *task) awaitsSplit() bool {
+	current := t.takeMeasurement()
+	return time.Since(t.startedAt) < minSlowTerm && current.elapsed > 0 && t.resizer.computeRate(current) >= current.splitRate
 }
 
 // takeMeasurement covers the time since startMeasurement.
 func (t *task) takeMeasurement() measurement {
-	status, summary := t.leader.GetStatus(), t.summaries.getSummary(t.mirror)
-	kind := status.Descriptor.Kind
+	status, summary := t.leader.GetStatus(), t.balancer.getSummary()
 	return measurement{
 		descriptor: status.Descriptor, rowCount: status.Counters.Rows,
-		load: t.leader.GetLoad(), elapsed: time.Since(t.measuredAt),
-		shardCount: summary.shardCounts[kind], hostCount: summary.hostCount,
-		hasSpareHost: summary.busyCounts[kind] < summary.hostCount,
+		operationCount: t.leader.CountOperations(), elapsed: time.Since(t.measuredAt),
+		splitRate: t.computeSplitRate(summary.shardCounts[status.Descriptor.Kind], summary.hostCount),
 	}
 }
 

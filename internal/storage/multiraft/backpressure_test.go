@@ -80,10 +80,10 @@ func TestSlowLeaderGetsNoRepeatsBecauseOfItsStalledPredecessor(t *testing.T) {
 		require.True(c, c.stores[1].listReplicas()[0].view.Load().isLeader, "the predecessor still names itself")
 		successor.backlog.addRows(2 * c.stores[1].config.MaxOutboxRows)
 		leader := &Leader{successor}
-		countBefore := leader.GetLoad().OperationCount
+		countBefore := leader.CountOperations()
 
 		_, err := enqueueCommand.Call(c.Context(), router, fsm.Header{Key: "a"}, new(core.NewID[core.RefID]()))
 		require.NoError(c, err)
-		require.EqualValues(c, 1, leader.GetLoad().OperationCount-countBefore)
+		require.EqualValues(c, 1, leader.CountOperations()-countBefore)
 	})
 }

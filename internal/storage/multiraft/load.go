@@ -1,65 +1,67 @@
 package multiraft
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/platform/load"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-const (
-	loadSampleCount    = 128
-	loadSampleInterval = 8
-)
+// maxSampledKeys bounds LoadSample.Keys.
+const maxSampledKeys = 512
 
-// Load describes the operations that a replica has served as the leader.
-type Load struct {
-	// OperationCount only grows.
+// LoadSample describes the operations that a replica has served as the leader in one period.
+type LoadSample struct {
 	OperationCount int64
-	// RecentKeys is a sorted sample of the keys of about the last thousand operations.
-	RecentKeys []shard.Key
-	// Recent has the rates, the latencies and the queueing delay of the last 10 to 20 s.
-	Recent load.Shard
+	// Keys has one key of each of the period's first requests.
+	Keys []shard.Key
+	// QueueingTime is the sum of the waits of SubmissionCount requests for the replica's goroutine.
+	QueueingTime    time.Duration
+	SubmissionCount int64
 }
 
 type loadSampler struct {
 	operationCount          atomic.Int64
 	reads, writes, queueing load.LatencyMeter
 
-	mu          sync.Mutex
-	samples     [loadSampleCount]shard.Key
-	sampleCount int
+	mu     sync.Mutex
+	sample LoadSample
 }
 
 // recordRequest counts a request of count operations, of which a random one has key.
 func (s *loadSampler) recordRequest(key shard.Key, count int) {
-	if s.operationCount.Add(int64(count))%loadSampleInterval >= int64(count) {
-		return
-	}
+	s.operationCount.Add(int64(count))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.samples[s.sampleCount%loadSampleCount] = key
-	s.sampleCount++
+	if s.sample.OperationCount += int64(count); len(s.sample.Keys) < maxSampledKeys {
+		s.sample.Keys = append(s.sample.Keys, key)
+	}
 }
 
-// GetLoad returns the shard's load, from which a balancer chooses when and where to split.
-func (l *Leader) GetLoad() Load {
+// CountOperations returns the number of operations that the replica has served as the leader, in all terms.
+func (l *Leader) CountOperations() int64 { return l.replica.load.operationCount.Load() }
+
+// TakeLoadSample returns the load since its previous call.
+func (l *Leader) TakeLoadSample() (sample LoadSample) {
 	s := &l.replica.load
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	samples := s.samples[:min(s.sampleCount, loadSampleCount)]
-	return Load{
-		OperationCount: s.operationCount.Load(), RecentKeys: slices.Sorted(slices.Values(samples)),
-		Recent: l.replica.describeLoad(),
-	}
+	sample, s.sample = s.sample, LoadSample{}
+	return sample
 }
 
 func (r *replica) recordQueueing(submitted *submission) {
-	if !submitted.arrivedAt.IsZero() {
-		r.load.queueing.RecordSince(submitted.arrivedAt, max(len(submitted.operations), 1))
+	if submitted.arrivedAt.IsZero() {
+		return
 	}
+	s := &r.load
+	s.queueing.RecordSince(submitted.arrivedAt, max(len(submitted.operations), 1))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sample.QueueingTime += time.Since(submitted.arrivedAt)
+	s.sample.SubmissionCount++
 }
 
 func (r *replica) describeLoad() load.Shard {

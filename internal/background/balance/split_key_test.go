@@ -1,0 +1,68 @@
+package balance
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+func TestChooseSplitKey(t *testing.T) {
+	var random *rand.Rand
+	// drawRecentPath saves to the current build of project, or reads one of the last 200. A period has 10 builds.
+	drawRecentPath := func(project string, period int) string {
+		build := 1000 + 10*period + random.IntN(10)
+		if random.IntN(6) > 0 {
+			build -= random.IntN(200)
+		}
+		return fmt.Sprintf("ci/%s/%06d/%d", project, build, random.Uint32())
+	}
+	drawProject := func(projects string, period int) string {
+		return drawRecentPath(string(projects[random.IntN(len(projects))]), period)
+	}
+	for name, test := range map[string]struct {
+		kind     shard.Kind
+		minShare float64
+		drawKey  func(period int) string
+		// expected is a regular expression.
+		expected string
+	}{
+		"uniform": {
+			drawKey: func(int) string { return fmt.Sprintf("cache/%02d", random.IntN(100)) }, expected: "^cache/[45].$",
+		},
+		"one key": {drawKey: func(int) string { return "cache/a" }, expected: "^$"},
+		"one key with most of the load": {
+			drawKey: func(int) string { return fmt.Sprintf("cache/%02d", min(random.IntN(100), 5)) }, expected: "^$",
+		},
+		"one key beside further load": {
+			drawKey: func(int) string { return fmt.Sprintf("cache/%02d", min(random.IntN(100), 30)) }, expected: "^cache/(29|30)$",
+		},
+		"parts too quiet": {minShare: 0.4, drawKey: func(period int) string { return drawProject("abbb", period) }, expected: "^$"},
+		"sequential writer": {
+			drawKey: func(period int) string { return fmt.Sprintf("%d%03d", period, random.IntN(1000)) }, expected: "^$",
+		},
+		"increasing builds":               {drawKey: func(period int) string { return drawRecentPath("b", period) }, expected: "^$"},
+		"increasing builds after others":  {drawKey: func(period int) string { return drawProject("abbb", period) }, expected: "^ci/b/$"},
+		"increasing builds before others": {drawKey: func(period int) string { return drawProject("bbbc", period) }, expected: "^ci/c/$"},
+		"many projects":                   {drawKey: func(period int) string { return drawProject("abcdef", period) }, expected: "^ci/d/$"},
+		"not a fingerprint":               {kind: shard.Index, drawKey: func(int) string { return fmt.Sprint(random.Int()) }, expected: "^$"},
+	} {
+		descriptor := shard.Descriptor{Kind: max(test.kind, shard.Namespace)}
+		for seed := range uint64(20) {
+			random = rand.New(rand.NewPCG(seed, 0))
+			var samples keySamples
+			for period := range 2 {
+				require.Empty(t, samples.chooseSplitKey(&descriptor, 0), name)
+				keys := make([]shard.Key, 512)
+				for index := range keys {
+					keys[index] = shard.Key(test.drawKey(period))
+				}
+				samples.addKeys(keys)
+			}
+			require.Regexp(t, test.expected, samples.chooseSplitKey(&descriptor, test.minShare), "%s, seed %d", name, seed)
+		}
+	}
+}

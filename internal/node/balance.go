@@ -1,0 +1,16 @@
+package node
+
+import (
+	"github.com/wutong-build/dedupvol/internal/background/balance"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
+)
+
+// startBalancer returns the task that balances each shard.
+func (n *Node) startBalancer() multiraft.Task {
+	balancer := balance.New(balance.Config{
+		Thresholds: n.config.Balance, Endpoint: n.Endpoint, Mirror: n.Mirror, Control: n.Control,
+		MeasureCPUTime: n.config.MeasureCPUTime,
+	})
+	n.startLoop(balancer.Run)
+	return balancer.RunTask
+}
