@@ -31,9 +31,10 @@ fields. The canonical form drops trailing zero fields instead. The first version
 | Reading | MessagePack encodes records and slices alike, so `[7, 0]` equalled `[7]`. | Tables with slices or pointers declare their type. |
 | Flipping bits | A shorter array header among trailing zeros made a row undecodable, with the same canonical form. | Declared types are also decoded. |
 | Reading | A recorded result holds an encoded response, and that of a copy holds encoded attributes. | Both are made canonical. |
-| The fixture `format-1-under-load` | Three recorded results had an entry on the replica that applied them with format 1, and none where the log was replayed. | The responses of the two-minute results are omitted. |
+| The fixture `format-1-under-load` | Three recorded results had an entry on the replica that applied them with format 1, and none where the log was replayed. | The responses of the two-minute results were omitted. |
+| The upgrade from 704c5f7 after a crash, in 2 of 5 runs | The replay of a release records the success of its acquisition, which format 2 did not. `fsck` reported diverged index shards for 150 s. | The two-minute results are omitted whole. |
 
-The checksum cannot see a difference in those responses, in the text of a recorded error, in `Descriptor.Origin`, or in zero elements
+The checksum cannot see a difference in those results, in the text of a recorded error, in `Descriptor.Origin`, or in zero elements
 at the end of a slice within a recorded response.
 
 ## Cost

@@ -117,7 +117,7 @@ func TestEachDamagedBitThatChangesARowChangesTheCanonicalForm(t *testing.T) {
 func TestResultsAreComparedByResponseAndErrorClass(t *testing.T) {
 	encodeResult := func(code uint8, message string, response ...any) []byte {
 		result := routing.Result{Payload: encodeValues(t, response), Failure: core.Failure{Code: code, Message: message}}
-		return newResultEncoder(true)(nil, codec.Encode(&result))
+		return appendResult(nil, codec.Encode(&result))
 	}
 	released := encodeResult(1, "old text", 5, encodeValues(t, []any{"a"}))
 	require.Equal(t, released, encodeResult(1, "new text", 5, encodeValues(t, []any{"a", 0}), false))

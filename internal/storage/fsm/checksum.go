@@ -27,13 +27,16 @@ type RowTypes map[Table]codec.Message
 func (m *Machine) ComputeChecksum(
 	reader *Reader, finishPage func() error,
 ) (checksum [sha256.Size]byte, rowCount int64, _ error) {
-	// Format 1 recorded other responses in resultTable than a replay of its log does. They last for two minutes.
-	encoders := [256]valueEncoder{resultTable: newResultEncoder(false), expiringResultTable: newResultEncoder(true)}
+	encoders := [256]valueEncoder{expiringResultTable: appendResult}
 	for table, value := range m.RowTypes {
 		encoders[table] = newValueEncoder(reflect.TypeOf(value).Elem())
 	}
 	hash, page := sha256.New(), appendSharedState(nil, *reader.state)
 	for key, value := range reader.ScanAll() {
+		// Formats 1 and 2 recorded other results than a replay of their logs does. They last for two minutes.
+		if Table(key[1]) == resultTable {
+			continue
+		}
 		page = append(binary.AppendUvarint(page, uint64(len(key))), key...)
 		if appendValue := encoders[key[1]]; appendValue != nil {
 			page = appendValue(page, value)
@@ -73,19 +76,15 @@ func appendSharedState(output []byte, state State) []byte {
 	return appendCanonical(output, codec.Encode(&state), newValueLayout(reflect.TypeFor[State]()))
 }
 
-// newResultEncoder omits the message of a rejection, which a release may reword.
-func newResultEncoder(includesResponse bool) valueEncoder {
-	return func(output, value []byte) []byte {
-		var result routing.Result
-		if codec.Decode(value, &result) != nil {
-			return append(append(output, malformedMarker), value...)
-		}
-		if includesResponse {
-			output = appendCanonical(output, result.Payload, payloadLayout)
-		}
-		result.Payload, result.Failure.Message = nil, ""
-		return appendCanonical(output, codec.Encode(&result), nil)
+// appendResult is a valueEncoder. It omits the message of a rejection, which a release may reword.
+func appendResult(output, value []byte) []byte {
+	var result routing.Result
+	if codec.Decode(value, &result) != nil {
+		return append(append(output, malformedMarker), value...)
 	}
+	output = appendCanonical(output, result.Payload, payloadLayout)
+	result.Payload, result.Failure.Message = nil, ""
+	return appendCanonical(output, codec.Encode(&result), nil)
 }
 
 // CaptureReader returns a Reader of the shard as it is now, which later commands do not affect. The caller closes

@@ -13,8 +13,26 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
+
+func TestChecksumOmitsOnlyTheResultsWithoutAnExpiry(t *testing.T) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer db.Close()
+	machine, state := &Machine{Kind: shard.Index}, &State{Descriptor: shard.Descriptor{Kind: shard.Index}}
+	addResult := func(table Table) [sha256.Size]byte {
+		key := (&Row{Table: table, Key: "key"}).AppendKey(nil, shard.Index)
+		require.NoError(t, db.Set(key, codec.Encode(&routing.Result{}), pebble.NoSync))
+		checksum, _, err := machine.ComputeChecksum(NewReader(db, machine, state, &WriteBackTable{}), nil)
+		require.NoError(t, err)
+		return checksum
+	}
+	initial := addResult(1)
+	require.Equal(t, initial, addResult(resultTable))
+	require.NotEqual(t, initial, addResult(expiringResultTable))
+}
 
 // BenchmarkChecksumOfAMillionLinks scans flushed tables that exceed the block cache, without pauses.
 func BenchmarkChecksumOfAMillionLinks(b *testing.B) {
