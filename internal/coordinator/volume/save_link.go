@@ -33,22 +33,7 @@ func (s *save) acceptSeal(sealed content.Sealed) step {
 	s.entry.Generation = max(indexShard.Generation, 1) // The commit reaches that shard or a later one.
 	s.prepareLink(namespace.Evidence{Blobs: sealed.Blobs, IsSealed: true})
 	s.result.Deduplicated, s.extra = false, sealed.Extra
-	if core.HasExperiment("early-acknowledgement") {
-		s.startDetachedCommit()
-		return stepLink
-	}
 	return stepCommit
-}
-
-// startDetachedCommit bounds the gain of not waiting for the Commit. It is unsafe: a save by hash can miss the content.
-func (s *save) startDetachedCommit() {
-	detached := &save{Volume: s.Volume, claim: s.claim, size: s.size, entry: s.entry, extra: s.extra}
-	acquisition := s.buildAcquisition()
-	s.commit = index.CommitResult{Outcome: index.Listed}
-	s.config.Content.Group.Go(func() {
-		detached.commit = detached.index.CommitAll(detached.config.Content.Group.Context(), []index.Acquisition{acquisition})[0]
-		detached.startExtraListings([]*save{detached})
-	})
 }
 
 // prepareLink uses the epoch of s.entry and never the current one, because the entry or the blobs may be gone by now.

@@ -87,7 +87,7 @@ func (t *Topology) CountInitialReplicas(size core.BlobSize) int {
 	}
 	// A third replica must leave space for the fragments that replace it.
 	fullCount, _ := slices.BinarySearch(spaces, max(2*size.StoredBytes, 1))
-	if !core.HasExperiment("two-replicas") && t.isLarge() && len(spaces)-fullCount > MinReplicaCount {
+	if t.isLarge() && len(spaces)-fullCount > MinReplicaCount {
 		return MinReplicaCount + 1
 	}
 	return MinReplicaCount

@@ -52,7 +52,7 @@ func (c *Client) findFollowerHits(ctx context.Context, claims []Claim) []ClaimAn
 	var calls []entryCall
 	var indexes []int
 	for index, claim := range claims {
-		if claim.AcceptsFollower && !core.HasExperiment("no-follower") {
+		if claim.AcceptsFollower {
 			calls, indexes = append(calls, entryCall{Header: fsm.Header{Key: EncodeKey(claim.Fingerprint)}}), append(indexes, index)
 		}
 	}

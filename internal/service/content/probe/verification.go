@@ -33,8 +33,7 @@ func (r *round) initializeVerification(probe *contentProbe) {
 	probe.isHashing = r.verification.Timeout > 0
 	if probe.isHashing && r.verification.AcceptsMargin {
 		probe.unhashed = slices.Clone(probe.Presence)
-		isEager := probe.Size <= int64(r.Store.BlockSize()/eagerHashDivisor) && !core.HasExperiment("lazy-hash")
-		probe.isHashing = isEager || !r.expectsMargin(probe)
+		probe.isHashing = probe.Size <= int64(r.Store.BlockSize()/eagerHashDivisor) || !r.expectsMargin(probe)
 	}
 }
 
