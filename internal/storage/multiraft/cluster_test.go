@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -99,6 +100,8 @@ type testCluster struct {
 	lostNodes []core.NodeID
 	// version is that of a starting node.
 	version core.ClusterVersion
+	// syncBlockers maps a node to a channel whose closing its fsyncs wait for.
+	syncBlockers sync.Map
 
 	mu           sync.Mutex
 	maps         []*routing.Map
@@ -165,8 +168,14 @@ func (c *testCluster) attachRouter(node core.NodeID) *routing.Router {
 func (c *testCluster) startNode(node core.NodeID) {
 	logger := slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", uint64(node))
 	onFatal := func(err error) { panic(err) }
+	files := errorfs.Wrap(c.disks[node], errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if blocker, isBlocked := c.syncBlockers.Load(node); isBlocked && operation.Kind == errorfs.OpFileSyncData {
+			<-blocker.(chan struct{})
+		}
+		return nil
+	}))
 	db, err := database.Open(database.Config{
-		FS: c.disks[node], Directory: "db", CacheBytes: 1 << 20, MemTableBytes: max(c.memTableBytes, 256<<10),
+		FS: files, Directory: "db", CacheBytes: 1 << 20, MemTableBytes: max(c.memTableBytes, 256<<10),
 		Logger: logger, OnFatal: onFatal,
 	})
 	require.NoError(c, err)

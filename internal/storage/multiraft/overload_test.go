@@ -93,3 +93,19 @@ func TestOneLongIterationCausesNoRefusal(t *testing.T) {
 		require.False(c, leader.isOverloaded())
 	})
 }
+
+func TestSaturatedLeaderToleratesALateLogWrite(t *testing.T) {
+	for isSaturated, timeoutTicks := range map[bool]time.Duration{false: stalledDiskTicks, true: saturatedDiskTicks} {
+		runCluster(t, 3, 3, func(c *testCluster) {
+			c.incrementCounter("a", 1)
+			c.waitUntilIdle()
+			leader, resume := c.stores[1], make(chan struct{})
+			defer close(resume)
+			leader.config.IsProcessorSaturated = func() bool { return isSaturated }
+			c.syncBlockers.Store(core.NodeID(1), resume)
+			timeout := timeoutTicks * leader.config.TickInterval
+			require.InDelta(c, timeout, c.measureIncrement(), float64(2*leader.config.TickInterval))
+			require.False(c, leader.ListStatuses()[0].IsLeader)
+		})
+	}
+}

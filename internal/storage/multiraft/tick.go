@@ -30,6 +30,8 @@ const (
 	blockedLeaderTicks = 3
 	// stalledDiskTicks is how long a log write may take before a leader hands over.
 	stalledDiskTicks = 10
+	// saturatedDiskTicks replaces it on a saturated processor, for which a write waits several times.
+	saturatedDiskTicks = 50
 )
 
 // runTicker ticks all replicas at once, so that their heartbeats share writes to the network.
@@ -233,10 +235,15 @@ func (r *replica) inspectFollowers() {
 	// may be the only one long enough to win an election.
 	if r.store.isDraining.Load() || r.needsSnapshot {
 		r.transferLeadership(0)
-	} else if r.store.writer.isStalled(stalledDiskTicks * r.store.config.TickInterval) {
+	} else if r.store.isDiskStalled() {
 		durableIndex, _ := r.storage.LastIndex()
 		r.transferLeadership(durableIndex + 1)
 	}
+}
+
+func (s *Store) isDiskStalled() bool {
+	return s.writer.isStalled(stalledDiskTicks*s.config.TickInterval) &&
+		(!s.config.IsProcessorSaturated() || s.writer.isStalled(saturatedDiskTicks*s.config.TickInterval))
 }
 
 // transferLeadership hands over to the responsive voter with the longest log, if that reaches minIndex.
