@@ -35,8 +35,8 @@ Heartbeats had left on the same tick, so they shared their wakeups and writes. A
 ## Late calls
 
 With calls of 20 to 80 ms, the next largest part was failure detection. A late call woke its shard for three ticks, and made every follower
-ping. The wake-up served only a leader whose node answers while its goroutine is blocked. The leader's ticker now detects that itself,
-which makes that failover about 0.2 s slower. A follower also waits for its own ping before it involves the others, but only in a cluster
+ping. The wake-up served only a leader whose node answers while its goroutine is blocked. The leader's ticker now detects that itself, and tells
+the followers to elect. A follower also waits for its own ping before it involves the others, but only in a cluster
 whose calls average more than 5 ms.
 
 Raft also answers each heartbeat response of a follower with appends in flight by an empty append. Each ReadIndex round caused those, and their
@@ -50,8 +50,26 @@ responses. One now passes for each tick.
 
 The wait for the first ping gained little there: a leader that is late for a call has mostly lost its processor, and is late for the ping too.
 
+## Failover
+
+Five voters on a simulated network with 0.2 to 1 ms of delay had 20 writes a second, and then their leader failed. Each cell is the median and
+the maximum of the next write in 60 runs, in ms.
+
+| Failure | Next write | e0dbde8 | Now |
+|---|---|---|---|
+| Crash | At once | 7; 9 | 7; 9 |
+| Crash | After 150 ms | 4; 57 | 7; 8 |
+| Pause | At once | 107; 109 | 107; 109 |
+| Pause | After 150 ms | 70; 132 | 107; 109 |
+| Blocked goroutine | At once | 591; 982 | 667; 707 |
+| Blocked goroutine | After 150 ms | 445; 752 | 506; 556 |
+
+A write that comes some time after the failure has lost the head start of the missed heartbeats. No maximum has risen.
+
 ## What failed
 
+- A blocked leader first only woke its followers, after three ticks. That took 956 ms and at worst 1,823, because followers with deferred
+  appends timed out first and could not win.
 - A follower that could not reach its leader asked for pre-votes, which woke the other followers but not the leader. They then timed out.
   A follower that misses two heartbeats now wakes the leader.
 - The followers of a frozen shard stayed idle, and removed themselves up to 30 s after the merge. A freeze now wakes the shard.

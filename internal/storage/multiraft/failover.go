@@ -41,12 +41,13 @@ type failover struct {
 type electionCause string
 
 const (
-	causeTimeout      electionCause = "timeout"
-	causeSilentLeader electionCause = "silent_leader"
-	causeLostQuorum   electionCause = "lost_quorum"
-	causeHandover     electionCause = "handover"
-	causeNewShard     electionCause = "new_shard"
-	causeRestart      electionCause = "restarted_voter"
+	causeTimeout       electionCause = "timeout"
+	causeSilentLeader  electionCause = "silent_leader"
+	causeBlockedLeader electionCause = "blocked_leader"
+	causeLostQuorum    electionCause = "lost_quorum"
+	causeHandover      electionCause = "handover"
+	causeNewShard      electionCause = "new_shard"
+	causeRestart       electionCause = "restarted_voter"
 )
 
 // reportElection follows each change of the replica's role or leader.
@@ -112,17 +113,26 @@ func (r *replica) startLeaderCheck(isShared bool) {
 		r.postFunction(func() {
 			r.failover.isChecking = false
 			if r.findNode(r.leaderID) == node && silence.IsSilent(node) {
-				r.abandonLeader()
+				coverage.Mark("follower abandoned a silent leader")
+				r.abandonLeader(causeSilentLeader)
 			}
 		})
 	})
 }
 
-func (r *replica) abandonLeader() {
-	coverage.Mark("follower abandoned a silent leader")
+func (r *replica) abandonLeader(cause electionCause) {
 	// A replica that cannot campaign must still vote.
 	r.stepAll([]*raftpb.Message{{Type: raftpb.MsgForgetLeader.Enum()}})
-	r.campaignEagerly(causeSilentLeader)
+	r.campaignEagerly(cause)
+}
+
+// resignBlockedLeader runs outside the goroutine of the replica. Its node answers pings, so the followers cannot notice.
+func (r *replica) resignBlockedLeader() {
+	if r.store.endpoint.Versions().IsActive(core.Version5) {
+		r.broadcastSignal(signalResign)
+	} else {
+		r.broadcastSignal(signalWake) // An election timeout follows.
+	}
 }
 
 // forgetResignedLeader lets a follower grant a pre-vote of its own leader, which has therefore stepped down.

@@ -97,14 +97,27 @@ func TestBusyLeaderIsNotReplaced(t *testing.T) {
 }
 
 func TestBlockedLeaderIsReplaced(t *testing.T) {
-	runCluster(t, 3, 3, func(c *testCluster) {
-		c.incrementCounter("a", 1)
-		c.waitUntilIdle()
-		resume := make(chan struct{})
-		defer close(resume)
-		c.stores[1].listReplicas()[0].postFunction(func() { <-resume })
-		require.Less(c, c.measureIncrement(), (blockedLeaderTicks+2*electionTicks+1)*c.stores[1].config.TickInterval)
-	})
+	for _, expected := range []struct {
+		version            core.ClusterVersion
+		isSaturated        bool
+		minTicks, maxTicks time.Duration
+	}{
+		{core.Version5, false, blockedLeaderTicks - 1, blockedLeaderTicks + 1},
+		{core.Version5, true, saturatedTicks - 1, saturatedTicks + 1},
+		{core.Version4, false, blockedLeaderTicks, blockedLeaderTicks + 4*electionTicks},
+	} {
+		runClusterAtVersion(t, expected.version, 3, 3, func(c *testCluster) {
+			c.incrementCounter("a", 1)
+			c.waitUntilIdle()
+			leader, resume := c.stores[1], make(chan struct{})
+			defer close(resume)
+			leader.config.IsProcessorSaturated = func() bool { return expected.isSaturated }
+			leader.listReplicas()[0].postFunction(func() { <-resume })
+			tickCount := c.measureIncrement() / leader.config.TickInterval
+			require.GreaterOrEqual(c, tickCount, expected.minTicks)
+			require.LessOrEqual(c, tickCount, expected.maxTicks)
+		})
+	}
 }
 
 func TestLateCallsOfASlowClusterLeaveTheShardIdle(t *testing.T) {

@@ -32,6 +32,7 @@ const (
 	signalWake         signal = iota + 1 // resume ticking at the normal rate
 	signalNeedSnapshot                   // the recipient's log cannot bring the sender up to date
 	signalCheckLeader                    // a router has missed a reply of the leader
+	signalResign                         // from version 5: the goroutine of the sender, which leads, is blocked
 )
 
 // message is a Raft message or a signal, with what the sender knows of the shard.

@@ -116,6 +116,10 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 		r.startSnapshot(received.From)
 	case received.Signal == signalCheckLeader:
 		r.startLeaderCheck(false)
+	case received.Signal == signalResign:
+		if received.From == r.leaderID {
+			r.abandonLeader(causeBlockedLeader)
+		}
 	case r.skipHeartbeatResponse(received):
 	case r.admitMessage(received) && r.arbitratePreVote(received):
 		r.trackActivity(received)

@@ -86,7 +86,7 @@ func TestOneLongIterationCausesNoRefusal(t *testing.T) {
 		c.incrementCounter("a", 1)
 		c.waitUntilIdle()
 		leader := c.stores[1].listReplicas()[0]
-		leader.postFunction(func() { time.Sleep(routing.OverloadLatency + 200*time.Millisecond) })
+		leader.postFunction(func() { time.Sleep(routing.OverloadLatency + 90*time.Millisecond) })
 		c.offerLoad(5*time.Millisecond, time.Second, func(_ time.Duration, err error) { require.NoError(c, err) })
 		require.True(c, leader.isOverloaded())
 		time.Sleep(overloadSignalLifetime)
@@ -95,7 +95,7 @@ func TestOneLongIterationCausesNoRefusal(t *testing.T) {
 }
 
 func TestSaturatedLeaderToleratesALateLogWrite(t *testing.T) {
-	for isSaturated, timeoutTicks := range map[bool]time.Duration{false: stalledDiskTicks, true: saturatedDiskTicks} {
+	for isSaturated, timeoutTicks := range map[bool]int{false: stalledDiskTicks, true: saturatedTicks} {
 		runCluster(t, 3, 3, func(c *testCluster) {
 			c.incrementCounter("a", 1)
 			c.waitUntilIdle()
@@ -103,7 +103,7 @@ func TestSaturatedLeaderToleratesALateLogWrite(t *testing.T) {
 			defer close(resume)
 			leader.config.IsProcessorSaturated = func() bool { return isSaturated }
 			c.syncBlockers.Store(core.NodeID(1), resume)
-			timeout := timeoutTicks * leader.config.TickInterval
+			timeout := time.Duration(timeoutTicks) * leader.config.TickInterval
 			require.InDelta(c, timeout, c.measureIncrement(), float64(2*leader.config.TickInterval))
 			require.False(c, leader.ListStatuses()[0].IsLeader)
 		})

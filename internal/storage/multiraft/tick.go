@@ -25,13 +25,12 @@ const (
 	maxIdlePeriod = 10
 	// eventTicksToIdle is how long a shard stays active after its last event, once its followers keep up.
 	eventTicksToIdle = 3
-	// blockedLeaderTicks is the number of queued ticks at which the goroutine of a leader may be blocked. The ticker
-	// waits for a processor as long as that goroutine does, so load alone queues fewer.
-	blockedLeaderTicks = 3
+	// blockedLeaderTicks is the number of queued ticks at which the followers replace a leader.
+	blockedLeaderTicks = electionTicks + 1
 	// stalledDiskTicks is how long a log write may take before a leader hands over.
 	stalledDiskTicks = 10
-	// saturatedDiskTicks replaces it on a saturated processor, for which a write waits several times.
-	saturatedDiskTicks = 50
+	// saturatedTicks replaces both on a saturated processor, for which the work waits several times.
+	saturatedTicks = 30
 )
 
 // runTicker ticks all replicas at once, so that their heartbeats share writes to the network.
@@ -75,8 +74,9 @@ func (s *Store) tickActiveReplicas() (hasAny bool) {
 			queued.progressCheckCount++
 			queued.hasTick, checkCount = queued.hasTick || !isIdle, queued.progressCheckCount
 		})
-		if checkCount == blockedLeaderTicks && r.view.Load().isLeader {
-			r.broadcastSignal(signalWake) // The node answers pings, so only an election timeout can replace the leader.
+		if checkCount >= blockedLeaderTicks && r.view.Load().isLeader &&
+			(checkCount >= saturatedTicks || !s.config.IsProcessorSaturated()) {
+			r.resignBlockedLeader()
 		}
 	}
 	return hasAny
@@ -243,7 +243,7 @@ func (r *replica) inspectFollowers() {
 
 func (s *Store) isDiskStalled() bool {
 	return s.writer.isStalled(stalledDiskTicks*s.config.TickInterval) &&
-		(!s.config.IsProcessorSaturated() || s.writer.isStalled(saturatedDiskTicks*s.config.TickInterval))
+		(!s.config.IsProcessorSaturated() || s.writer.isStalled(saturatedTicks*s.config.TickInterval))
 }
 
 // transferLeadership hands over to the responsive voter with the longest log, if that reaches minIndex.
