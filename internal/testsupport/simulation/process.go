@@ -66,6 +66,10 @@ func (i *instance) startProcess() {
 	config.Logger = slog.New(divergenceHandler{i.logger.Handler(), i.simulation}).With("at", i.name)
 	config.Address, config.Host, config.Zone = i.address, i.machine.host, i.machine.zone
 	config.Clock = func() time.Time { return time.Now().Add(i.machine.clockOffset) }
+	if start := time.Now(); drawBool(0.3) {
+		const busyCoreCount = 1024 // The node is strained on any machine that runs the simulation.
+		config.MeasureCPUTime = func() time.Duration { return busyCoreCount * time.Since(start) }
+	}
 	config.Shard.IsProcessorSaturated = func() bool { return time.Now().Before(i.overloadEnd) }
 	config.Shard.Tasks, config.Shard.NewObserver = []multiraft.Task{p.recordLeadership}, i.newObserver
 	for _, peer := range i.instances {

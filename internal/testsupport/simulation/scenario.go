@@ -132,7 +132,7 @@ func drawTunables() (c node.Config) {
 	c.DeadTimeout = choose(2*time.Second, 4*time.Second, time.Minute)
 	c.HeartbeatFanout = choose(1, 2, 8)
 	c.Balance = balance.Thresholds{
-		SplitRows: choose[int64](3, 8, 1000), LargeClusterHosts: choose(5, 8),
+		SplitRows: choose[int64](3, 8, 1000), SplitRate: choose[float64](0, 0, 0, 64), LargeClusterHosts: choose(5, 8),
 		CheckInterval: drawDuration(300*time.Millisecond, 3*time.Second), LearnerTimeout: 5 * time.Second,
 	}
 	c.Database.CacheBytes, c.Database.MemTableBytes = 1<<20, choose[uint64](64<<10, 256<<10)
