@@ -91,6 +91,23 @@ func TestHotNodeSeparatesProjectsOnceAndHandsOneOver(t *testing.T) {
 	})
 }
 
+func TestFollowersServeAShardThatCannotSplitWhileItIsHot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, drawPath := startLoadedCluster(t, 0), newBuildPaths("a")
+		shards := cluster.Nodes[0].Router.Map()
+		cluster.readPaths(t, time.Second, drawPath)
+		require.False(t, shards.IsHot(shard.Namespace, ""))
+		cluster.readPaths(t, 5*time.Second, drawPath)
+		for range 10 {
+			cluster.readPaths(t, 300*time.Millisecond, drawPath)
+			require.True(t, shards.IsHot(shard.Namespace, ""))
+		}
+		time.Sleep(2 * time.Second)
+		cluster.readPaths(t, time.Millisecond, drawPath)
+		require.False(t, shards.IsHot(shard.Namespace, ""))
+	})
+}
+
 func TestLoadCausesNoSplitWithoutGain(t *testing.T) {
 	for name, test := range map[string]struct {
 		minUtilization float64

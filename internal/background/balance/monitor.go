@@ -51,6 +51,8 @@ type trackedShard struct {
 	sampledAt  time.Time
 	rates      []float64
 	keys       keySamples
+	// readRate is that of the last window. hotReadRate is its value when the followers began to serve reads, or zero.
+	readRate, hotReadRate float64
 }
 
 // getRate returns zero until the shard has minWindowCount windows.
@@ -59,6 +61,11 @@ func (t *trackedShard) getRate() float64 {
 		return 0
 	}
 	return slices.Min(t.rates)
+}
+
+func (t *trackedShard) setHotReadRate(rate float64) {
+	t.hotReadRate = rate
+	t.leader.SetHot(rate > 0)
 }
 
 // sendDirective drops sent if the task has yet to take the previous one.
@@ -84,6 +91,7 @@ func (b *Balancer) trackShard(leader *multiraft.Leader) (_ <-chan directive, isB
 	isBusy = b.config.Mirror.GetDirectoryEntry(descriptor.Kind, descriptor.Start).IsBusy
 	leader.TakeLoadSample() // That of an earlier term.
 	tracked := &trackedShard{leader: leader, directives: make(chan directive, 1), descriptor: descriptor, sampledAt: time.Now()}
+	tracked.setHotReadRate(0)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.shards[leader] = tracked
@@ -161,6 +169,10 @@ func (b *Balancer) sampleShard(tracked *trackedShard) (sample multiraft.LoadSamp
 		sample.Keys = slices.DeleteFunc(sample.Keys, func(key shard.Key) bool { return !descriptor.Contains(key) })
 	}
 	tracked.descriptor, tracked.sampledAt, tracked.rates = descriptor, time.Now(), appendWindow(tracked.rates, rate)
+	// The followers relieve the node, so only a lower rate can show that it no longer needs them.
+	if tracked.readRate = float64(sample.ReadCount) / elapsed.Seconds(); tracked.readRate < tracked.hotReadRate/2 || !hasSameRange {
+		tracked.setHotReadRate(0)
+	}
 	if rate >= quietRateFraction*b.config.SplitRate {
 		tracked.keys.addKeys(sample.Keys)
 	} else {
@@ -230,7 +242,8 @@ func (b *Balancer) fetchLoad(ctx context.Context, node core.NodeID) (*nodeLoad, 
 }
 
 // directTasks adds the splits of the shards above their split rate to planned, and sends both to the tasks. Once the
-// cluster has as many busy shards of a kind as hosts, a split would only make the batches of each node smaller.
+// cluster has as many busy shards of a kind as hosts, a split would only make the batches of each node smaller. If a
+// planned split is impossible and most of the load is reads, the followers serve those.
 func (b *Balancer) directTasks(shards []*trackedShard, planned relief) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -242,6 +255,10 @@ func (b *Balancer) directTasks(shards []*trackedShard, planned relief) {
 		needsSplit := rate >= splitRate || planned.splits[index] && rate >= minSplitRateFraction*b.config.SplitRate
 		if needsSplit && sent.successor == 0 && summary.busyCounts[kind] < summary.hostCount {
 			sent.splitKey = tracked.keys.chooseSplitKey(&tracked.descriptor, minPartRateFraction*b.config.SplitRate/rate)
+		}
+		if planned.splits[index] && sent.splitKey == "" && tracked.hotReadRate == 0 &&
+			tracked.readRate >= max(rate/2, minSplitRateFraction*b.config.SplitRate) {
+			tracked.setHotReadRate(min(tracked.readRate, rate))
 		}
 		if sent.splitKey != "" && isBusyRate(rate/2, splitRate) {
 			b.busyStarts[shardStart{kind, sent.splitKey}] = true

@@ -36,15 +36,15 @@ const (
 var (
 	linkCommand   = fsm.NewCommand[linkRequest, linkResult](shard.Namespace, 1)
 	unlinkCommand = fsm.NewCommand[core.Precondition, codec.Empty](shard.Namespace, 2)
-	statQuery     = fsm.NewQuery[codec.Empty, Resolution](shard.Namespace, 3)
-	listQuery     = fsm.NewQuery[listRequest, listResponse](shard.Namespace, 4)
+	statQuery     = fsm.NewQuery[codec.Empty, Resolution](shard.Namespace, 3).AllowFollowerReads()
+	listQuery     = fsm.NewQuery[listRequest, listResponse](shard.Namespace, 4).AllowFollowerReads()
 
 	raiseFloorCommand = fsm.NewCommand[core.Epoch, codec.Empty](shard.Namespace, 7)
 	reportQuery       = fsm.NewQuery[codec.Empty, watermarkReport](shard.Namespace, 8).AllowStale()
 	watermarkQuery    = fsm.NewQuery[core.Epoch, core.Epoch](shard.Namespace, 9).AllowStale()
 
 	// boundedStatQuery is statQuery with a limit on the attributes.
-	boundedStatQuery = fsm.NewQuery[statRequest, Resolution](shard.Namespace, 10)
+	boundedStatQuery = fsm.NewQuery[statRequest, Resolution](shard.Namespace, 10).AllowFollowerReads()
 	// checkUnlinkQuery returns the error that unlinkCommand would.
 	checkUnlinkQuery = fsm.NewQuery[core.Precondition, codec.Empty](shard.Namespace, 11)
 

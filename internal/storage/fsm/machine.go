@@ -40,6 +40,8 @@ type Handler struct {
 	IsStale bool
 	// RunsOnFollowers lets any replica answer the query.
 	RunsOnFollowers bool
+	// AllowsFollowerReads lets the followers of a hot shard answer the query, after a ReadIndex.
+	AllowsFollowerReads bool
 	// WaitsForOutbox delays the command while the outbox is full.
 	WaitsForOutbox bool
 	// AllowsSingleVoter exempts the command from replica.isReplicated.
@@ -56,7 +58,8 @@ type Handler struct {
 
 // The codes of the operations that every shard has. A machine's own codes are lower.
 const (
-	CodeChecksum uint8 = 197 + iota
+	CodeReadIndex uint8 = 196 + iota
+	CodeChecksum
 	codeNeighbor
 	codeSum
 	codePrune
@@ -99,6 +102,7 @@ func (m *Machine) RegisterBuiltins() {
 	// The only survivor of a forced recovery must complete a merge to serve its rows, which also stay as remnants.
 	m.Handlers[CodeAbsorb].AllowsSingleVoter = true
 	newScanQuery(m.Kind).Handle(m, serveScan)
+	NewReadIndexQuery(m.Kind).Handle(m, serveReadIndex)
 	newSumQuery(m.Kind).Handle(m, serveSum)
 	newDescribeQuery(m.Kind).Handle(m,
 		func(_ context.Context, reader *Reader, _ shard.Key, _ *codec.Empty) (shard.Descriptor, error) {

@@ -59,12 +59,13 @@ func ListErrors[Request, Response any](calls []Call[Request, Response]) []error 
 
 // Caller is the client side of a Command or a Query.
 type caller[Request, Response any] struct {
-	kind         shard.Kind
-	code         uint8
-	isCommand    bool
-	isStale      bool
-	asksFollower bool
-	minVersion   core.ClusterVersion
+	kind                shard.Kind
+	code                uint8
+	isCommand           bool
+	isStale             bool
+	asksFollower        bool
+	allowsFollowerReads bool
+	minVersion          core.ClusterVersion
 }
 
 // Call runs the operation on the leader of the shard that covers header.Key, with retries. If no
@@ -162,13 +163,13 @@ func (c caller[Request, Response]) EncodeCall(header Header, request *Request) *
 		AlternateExpires: header.AlternateExpires, IsResultQuery: header.IsResultQuery, MayMiss: header.MayMiss,
 		MayBeRetry: header.MayBeRetry,
 		Payload:    codec.Encode(codec.AsMessage(request)),
-	}}
+	}, AllowsFollowerReads: c.allowsFollowerReads}
 }
 
 // Command is a typed write, ordered by the shard's log.
 type Command[Request, Response any] struct{ caller[Request, Response] }
 
-// NewCommand declares a command. The code is part of the disk format, and below CodeChecksum.
+// NewCommand declares a command. The code is part of the disk format, and below CodeReadIndex.
 func NewCommand[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](
 	kind shard.Kind, code uint8,
 ) Command[Request, Response] {
@@ -226,7 +227,7 @@ func (q Query[Request, Response]) Handle(
 	machine *Machine, query func(context.Context, *Reader, shard.Key, *Request) (Response, error),
 ) {
 	machine.registerHandler(q.kind, q.code, Handler{
-		IsStale: q.isStale, RunsOnFollowers: q.asksFollower,
+		IsStale: q.isStale, RunsOnFollowers: q.asksFollower, AllowsFollowerReads: q.allowsFollowerReads,
 		Query: func(ctx context.Context, reader *Reader, key shard.Key, payload []byte) ([]byte, error) {
 			return RunHandler(payload, func(request *Request) (Response, error) {
 				return query(ctx, reader, key, request)

@@ -14,7 +14,8 @@ const maxSampledKeys = 512
 
 // LoadSample describes the operations that a replica has served as the leader in one period.
 type LoadSample struct {
-	OperationCount int64
+	// OperationCount includes the reads of the followers. ReadCount is the part of it that they may serve.
+	OperationCount, ReadCount int64
 	// Keys has one key of each of the period's first requests.
 	Keys []shard.Key
 	// QueueingTime is the sum of the waits of SubmissionCount requests for the replica's goroutine.
@@ -38,6 +39,14 @@ func (s *loadSampler) recordRequest(key shard.Key, count int) {
 	if s.sample.OperationCount += int64(count); len(s.sample.Keys) < maxSampledKeys {
 		s.sample.Keys = append(s.sample.Keys, key)
 	}
+}
+
+// recordReads counts readCount reads, of which recordRequest has missed uncountedCount.
+func (s *loadSampler) recordReads(readCount, uncountedCount int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sample.ReadCount += int64(readCount)
+	s.sample.OperationCount += int64(uncountedCount)
 }
 
 // CountOperations returns the number of operations that the replica has served as the leader, in all terms.

@@ -31,13 +31,14 @@ type replica struct {
 	stopped chan struct{}
 
 	// frozen is closed once a view with state.IsFrozen is published.
-	frozen  chan struct{}
-	view    atomic.Pointer[view]
-	isIdle  atomic.Bool
-	load    loadSampler
-	backlog outboxBacklog
-	table   fsm.WriteBackTable
-	clock   shardClock
+	frozen        chan struct{}
+	view          atomic.Pointer[view]
+	isIdle        atomic.Bool
+	load          loadSampler
+	backlog       outboxBacklog
+	table         fsm.WriteBackTable
+	clock         shardClock
+	followerReads followerReads
 	// longIterations is raised when one iteration of the goroutine has kept its inbox waiting.
 	longIterations overloadSignal
 	// awaitsFollowers makes an idle leader check its progress at the normal rate of ticks.
@@ -209,6 +210,9 @@ func (r *replica) processInbox(work *inbox) error {
 	for _, inbound := range work.messages {
 		r.receiveMessage(inbound.from, inbound.message)
 	}
+	if err := r.commitAwaitedEntries(); err != nil {
+		return err
+	}
 	if work.hasWake {
 		r.wakeGroup()
 	}
@@ -233,6 +237,9 @@ func (r *replica) processInbox(work *inbox) error {
 func (r *replica) processReady() error {
 	for r.raft.HasReady() {
 		ready := r.raft.Ready()
+		if commitIndex := ready.GetCommit(); commitIndex != 0 {
+			r.followerReads.commitIndex.Store(commitIndex)
+		}
 		write := &logWrite{replica: r}
 		var committed *raftpb.Message
 		for _, raftMessage := range ready.Messages {
@@ -242,7 +249,9 @@ func (r *replica) processReady() error {
 			case raftpb.MsgStorageApply:
 				committed = raftMessage
 			default:
-				r.dispatchMessage(raftMessage, write)
+				if !isLocalHeartbeatResponse(raftMessage) {
+					r.dispatchMessage(raftMessage, write)
+				}
 			}
 		}
 		isTermStale := r.leadership != nil && r.leadership.term != r.hardState.Term

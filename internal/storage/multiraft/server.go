@@ -43,6 +43,7 @@ func (s *Store) serveRequest(ctx context.Context, received *routing.Request) (*r
 			}
 		}
 		reply.IsOverloaded = reply.Results != nil && r.isOverloaded()
+		reply.IsHot = r.isHot()
 		r.attachEstimate(reply)
 		latest := r.view.Load()
 		reply.Leader, reply.LeaderTerm = latest.leader, latest.term
@@ -75,6 +76,12 @@ func (r *replica) executeOperations(ctx context.Context, received *routing.Reque
 		if needsBarrier && !hasWitnesses && !r.runSubmission(ctx, &submission{arrivedAt: arrivedAt}) {
 			return nil, nil
 		}
+		if hasWitnesses && !r.waitUntilCommitApplied(ctx) {
+			return nil, nil
+		}
+		if first.Code == fsm.CodeReadIndex {
+			return r.serveReadIndex(ctx, registered, operations), nil
+		}
 		return r.runQueries(ctx, registered, operations), nil
 	case registered.Apply != nil || fsm.ChangesDescriptor(first):
 		submitted := &submission{operations: operations, maxDelay: received.MaxDelay}
@@ -105,6 +112,9 @@ func (r *replica) executeCommands(ctx context.Context, submitted *submission) bo
 
 func (r *replica) recordLoad(operations []routing.Operation) {
 	r.load.recordRequest(operations[rand.IntN(len(operations))].Key, len(operations))
+	if r.machine.Handlers[operations[0].Code].AllowsFollowerReads {
+		r.load.recordReads(len(operations), 0)
+	}
 }
 
 func (r *replica) runQueries(ctx context.Context, registered *fsm.Handler, operations []routing.Operation) []routing.Result {

@@ -55,6 +55,8 @@ type Config struct {
 	// IsProcessorSaturated, if not nil, replaces the measurement of the wait for a processor, which is zero on a
 	// simulated clock.
 	IsProcessorSaturated func() bool
+	// AreAllShardsHot has the effect of Leader.SetHot on every shard. It is for tests, whose load makes none hot.
+	AreAllShardsHot bool
 	// NewObserver, if not nil, is called for each replica that is loaded.
 	NewObserver func() Observer
 
@@ -174,6 +176,7 @@ func (s *Store) startStoredReplicas() error {
 func (s *Store) registerHandlers() {
 	messageMethod.Handle(s.endpoint, s.serveMessage)
 	routing.ExecuteMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveRequest))
+	routing.FollowerReadMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveFollowerRead))
 	reportMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveReport))
 	snapshotMethod.Handle(s.endpoint, func(ctx context.Context, header *snapshotHeader, stream *rpc.Stream) error {
 		if !s.group.Enter() {

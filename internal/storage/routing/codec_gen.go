@@ -428,8 +428,8 @@ func (z *Request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		o, err = z.Results[za0001].MarshalMsg(o)
@@ -484,6 +484,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsOverloaded)
+	o = msgp.AppendBool(o, z.IsHot)
 	return
 }
 
@@ -642,6 +643,14 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsHot, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsHot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -675,7 +684,7 @@ func (z *Response) Msgsize() (s int) {
 	} else {
 		s += 1 + z.LeaderTime.Origin.Msgsize() + msgp.Int64Size
 	}
-	s += z.LikelyTime.Msgsize() + z.LatestTime.Msgsize() + msgp.BoolSize
+	s += z.LikelyTime.Msgsize() + z.LatestTime.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -74,6 +74,8 @@ type Response struct {
 	LatestTime core.Timestamp
 	// IsOverloaded means that the requests queue at the leader (window.go). It is false in version 4.
 	IsOverloaded bool
+	// IsHot asks the router to send reads to the followers (follower_read.go). It is false in version 4.
+	IsHot bool
 }
 
 // Result is the outcome of an Operation.

@@ -36,8 +36,9 @@ type route struct {
 	// readIndexEnd, if not nil, is the time until which queries use no witnesses.
 	readIndexEnd atomic.Pointer[time.Time]
 	// leaderTime, if not nil, is the last response.LeaderTime.
-	leaderTime atomic.Pointer[WriteTime]
-	window     window
+	leaderTime    atomic.Pointer[WriteTime]
+	followerReads followerReads
+	window        window
 }
 
 func (r *route) getLeader() core.NodeID { return core.NodeID(r.leader.Load()) }

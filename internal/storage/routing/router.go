@@ -54,12 +54,14 @@ func (r *Router) Map() *Map { return r.shards }
 
 // Call is an Operation and, after Router.ExecuteCalls, its Result.
 type Call struct {
-	Operation  Operation
-	IsCommand  bool
-	IsStale    bool
-	wasSent    bool
-	IsAnswered bool
-	Result     Result
+	Operation Operation
+	IsCommand bool
+	IsStale   bool
+	// AllowsFollowerReads marks a linearizable query that a follower may answer (follower_read.go).
+	AllowsFollowerReads bool
+	wasSent             bool
+	IsAnswered          bool
+	Result              Result
 	// Clock accompanies the Result of a namespace shard.
 	Clock *core.ShardClock
 	// unreachable is the node on which the last attempt failed without an answer, or zero.
@@ -103,6 +105,8 @@ func (r *Router) executeUntil(ctx context.Context, deadline time.Time, kind shar
 			return
 		case target == nil:
 			cause = errors.New("the shard map does not cover the key")
+		case attempt == 0 && calls[0].AllowsFollowerReads && target.followerReads.isHot.Load() && getTaskOrigin(ctx) == nil:
+			calls, cause = r.readFromFollower(ctx, target, calls), errNoFollower
 		case kind == shard.Control || GetMaxDelay(ctx) > 0 || getTaskOrigin(ctx) != nil: // Their senders bound these.
 			calls, cause = r.sendAttempt(ctx, deadline, target, calls)
 		case target.window.acquireSlot(ctx, len(calls)):
@@ -224,8 +228,18 @@ func (r *Router) sendAttempt(
 		target.readIndexEnd.Store(new(time.Now().Add(readIndexPeriod)))
 		return calls, errUnconfirmedTerm
 	}
-	var remaining []*Call
-	clock := newShardClock(received, start)
+	target.followerReads.recordAnswer(received)
+	remaining := recordResults(calls, received, start)
+	if received.LeaderTime != nil {
+		target.leaderTime.Store(received.LeaderTime)
+		recordContention(remaining, time.Since(start))
+	}
+	return remaining, errNoLeader
+}
+
+// recordResults returns the calls that received does not answer.
+func recordResults(calls []*Call, received *Response, sentAt time.Time) (remaining []*Call) {
+	clock := newShardClock(received, sentAt)
 	for index, call := range calls {
 		if index < len(received.Results) && !received.Results[index].IsMisrouted {
 			call.Result, call.IsAnswered, call.Clock = received.Results[index], true, clock
@@ -233,11 +247,7 @@ func (r *Router) sendAttempt(
 			remaining = append(remaining, call)
 		}
 	}
-	if received.LeaderTime != nil {
-		target.leaderTime.Store(received.LeaderTime)
-		recordContention(remaining, time.Since(start))
-	}
-	return remaining, errNoLeader
+	return remaining
 }
 
 func (r *Router) followRedirect(target *route, received *Response) {

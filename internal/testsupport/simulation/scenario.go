@@ -137,6 +137,7 @@ func drawTunables() (c node.Config) {
 	}
 	c.Database.CacheBytes, c.Database.MemTableBytes = 1<<20, choose[uint64](64<<10, 256<<10)
 	c.Shard.ResultRetention, c.Shard.MaxLogBytes = choose(2*time.Second, time.Minute), choose(4<<10, 256<<10)
+	c.Shard.AreAllShardsHot = drawBool(0.5)
 	c.Blob.BlockSize, c.Blob.SegmentSize, c.Blob.ReserveBytes = blockSize, 8*blockSize, 1<<20
 	c.Blob.ScrubInterval = choose(3*time.Second, time.Minute)
 	c.Content.CacheBytes, c.Content.DefersCompression = choose[int64](0, 8<<10), drawBool(0.25)
