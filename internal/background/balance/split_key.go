@@ -61,7 +61,8 @@ func (s *keySamples) chooseSplitKey(descriptor *shard.Descriptor, minShare float
 	return best
 }
 
-// listGrowingDirectories returns the directories in which many keys of the newer sample follow one of the older.
+// listGrowingDirectories returns the directories at whose end many keys of the newer sample follow one of the older. Such a
+// run elsewhere is the requests of one job.
 func (s *keySamples) listGrowingDirectories() (directories []string) {
 	minRun := max(minGrowthRun, minGrowthRun*len(s.newer)/len(s.older))
 	for index, key := range s.older {
@@ -70,8 +71,13 @@ func (s *keySamples) listGrowingDirectories() (directories []string) {
 		if index+1 < len(s.older) {
 			end, _ = slices.BinarySearch(s.newer, s.older[index+1])
 		}
-		if end-first >= min(minRun, len(s.newer)/2) { // The ends of the run may be in other directories.
-			directories = append(directories, findCommonDirectory(key, s.newer[(first+end)/2]))
+		if end-first < min(minRun, len(s.newer)/2) {
+			continue
+		}
+		directory := findCommonDirectory(key, s.newer[(first+end)/2]) // The ends of the run may be in other directories.
+		isInside := func(key shard.Key) bool { return strings.HasPrefix(string(key), directory) }
+		if float64(countFunc(s.older[index+1:], isInside)) < minPartShare*float64(countFunc(s.older, isInside)) {
+			directories = append(directories, directory)
 		}
 	}
 	return directories

@@ -23,6 +23,17 @@ func TestChooseSplitKey(t *testing.T) {
 	drawProject := func(projects string, period int) string {
 		return drawRecentPath(string(projects[random.IntN(len(projects))]), period)
 	}
+	// drawJobPath repeats each project 32 times, as the requests of one job do.
+	var drawCount, jobProject int
+	drawJobPath := func(period int) string {
+		if drawCount++; drawCount%32 == 1 {
+			jobProject = random.IntN(800)
+		}
+		if drawCount%4 == 0 { // The last projects have a steady load.
+			return "ci/900/a"
+		}
+		return fmt.Sprintf("ci/%03d/%d/%d", jobProject, period, random.Uint32())
+	}
 	for name, test := range map[string]struct {
 		kind     shard.Kind
 		minShare float64
@@ -48,6 +59,7 @@ func TestChooseSplitKey(t *testing.T) {
 		"increasing builds after others":  {drawKey: func(period int) string { return drawProject("abbb", period) }, expected: "^ci/b/$"},
 		"increasing builds before others": {drawKey: func(period int) string { return drawProject("bbbc", period) }, expected: "^ci/c/$"},
 		"many projects":                   {drawKey: func(period int) string { return drawProject("abcdef", period) }, expected: "^ci/d/$"},
+		"jobs of many projects":           {drawKey: drawJobPath, expected: "^ci/.../$"},
 		"not a fingerprint":               {kind: shard.Index, drawKey: func(int) string { return fmt.Sprint(random.Int()) }, expected: "^$"},
 	} {
 		descriptor := shard.Descriptor{Kind: max(test.kind, shard.Namespace)}
