@@ -99,7 +99,7 @@ measure-erasure: $(firstword $(RELEASED_BINARIES))
 		-corpus $(abspath $(CORPUS)) -released $(abspath $<)
 
 # Records the current disk format. Once a fixture is released, give the next one another FIXTURE name.
-FIXTURE := format-4
+FIXTURE := format-5
 .PHONY: fixture
 fixture:
 	go test ./internal/server -count=1 -run=TestDataDirectories -write-fixture=$(FIXTURE)
