@@ -15,6 +15,9 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Batched saves](batched-saves.md)
 - [Saves on a full store](full-store.md)
 - [Fewer rows for each save](write-back-table.md)
+- [Duplicates without reads](duplicate-margin.md)
+- [Three replicas during the save](third-replica.md)
+- [Fewer hosts to wait for](fewer-hosts-per-save.md)
 
 ## Shards and membership
 
@@ -33,6 +36,9 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [A healthy cluster that refused deletes](outbox-collapse.md)
 - [Audits by sums](audit-sums.md)
 - [Freeing a deleted replica in steps](gradual-release.md)
+- [Checksums of the replicas in production](replica-checksums.md)
+- [Needless moves after a fill](needless-moves.md)
+- [The packages of a shard](shard-packages.md)
 
 ## Blobs and disks
 
@@ -62,6 +68,16 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Width against space on hard disks](fragment-width.md)
 - [The passes over a large file](byte-passes.md)
 - [The floor and the order of a repair](repair-floor.md)
+- [One fragment for a duplicate while a zone is down](spare-fragment.md)
+
+## Trees
+
+- [The format of a node](tree-format.md)
+- [Reclamation, and its model](tree-reclamation.md)
+- [When a reused subtree skips its probes](tree-durability.md)
+- [What a token must prove](tree-access.md)
+- [Audits, recovery, quotas and backups](tree-operations.md)
+- [The order of the work](tree-plan.md)
 
 ## Clients and front ends
 
@@ -95,6 +111,8 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Which directories `--keep-last` keeps](keep-last.md)
 - [Whether hosts can stop](ok-to-stop.md)
 - [Rotation of the cluster secret](secret-rotation.md)
+- [One cutoff for `--keep-last`](retention-cutoff.md)
+- [Finding the hot host](finding-the-hot-host.md)
 
 ## Speed and scale
 
@@ -121,6 +139,13 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Measuring dense hosts without hard disks](dense-measurement.md)
 - Goals and earlier figures: [small saves](goals-small-saves.md), [dense hosts](goals-dense-hosts.md), [scale and failures](goals-scale.md)
 - [Churn, false alarms and long waits](scale-findings.md)
+- [Where the time goes at full size](full-size.md)
+- [The cost of a request](request-cost.md)
+- [Writes without heartbeats](idle-writes.md)
+- [Entries go to a quorum first](quorum-first.md)
+- [Gathering background commands](gathered-commands.md)
+- [Saves beside a mass delete](bulk-deletes.md)
+- [Hot ranges](hot-ranges.md)
 
 ## Testing
 
