@@ -24,7 +24,17 @@ A large body without a declared hash is usually a duplicate. It still streams to
 
 With [paused hosts](fewer-hosts-per-save.md#method), the share of new saves over 25 ms fell from 7.0-7.7% to 2.5-6.0%. `TestNewContentSurvivesTwoLostHostsSoonAfterItsSave` stops two hosts 2 s after a save.
 
-Small content costs the same bytes as before. Content that is coded later costs one more write and one more transfer of each byte.
+Small content costs the same bytes as before. Content that is coded later costs one more write and one more transfer of each byte. Two clients saved 16 new files of 32 MiB on 12 nodes that shared
+4 cores of a busy machine, in three alternating runs:
+
+| | Two replicas | Three |
+|---|---|---|
+| Disk writes for each byte, until coded | 3.5 | 4.5 |
+| CPU during the saves, ms for each MB | 4.2, 4.3, 4.7 | 6.9, 7.0, 7.4 |
+| CPU until coded, with idle time | 15.0, 15.5, 16.7 | 17.8, 17.9, 19.1 |
+| p50 of a save | 170, 226, 282 ms | 264, 291, 330 ms |
+
+Where the hosts share saturated cores or disks, large new files are therefore slower than before. Coding them during the upload would remove that cost.
 
 ## Mistakes
 
