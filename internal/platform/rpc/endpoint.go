@@ -51,6 +51,12 @@ func NewEndpoint(self core.NodeID, transport Transport, members core.Membership,
 // Self returns the ID of the local node.
 func (e *Endpoint) Self() core.NodeID { return e.self }
 
+// CountMembers returns the number of nodes that the local node knows of.
+func (e *Endpoint) CountMembers() int {
+	members, _ := e.members.ListMembers()
+	return len(members)
+}
+
 // Epochs returns the local node's epoch clock.
 func (e *Endpoint) Epochs() *core.EpochClock { return e.epochs }
 

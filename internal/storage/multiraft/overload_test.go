@@ -32,6 +32,13 @@ func (c *testCluster) offerLoad(interval, duration time.Duration, visit func(lat
 	requests.Wait()
 }
 
+// largeMembership makes a router one of 1,000.
+type largeMembership struct{ staticMembers }
+
+func (largeMembership) ListMembers() ([]core.Member, <-chan struct{}) {
+	return make([]core.Member, 1000), nil
+}
+
 // serialHandler stands in for one processor that takes serviceTime for each request of a router.
 type serialHandler struct {
 	rpc.Handler
@@ -55,6 +62,13 @@ func (h *serialHandler) ServeCall(ctx context.Context, request []byte) []byte {
 func TestOverloadedLeaderServesItsCapacityAndTheRestIsRefused(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		const serviceTime, duration = 10 * time.Millisecond, 20 * time.Second
+		const clientNode core.NodeID = 101
+		endpoint := rpc.NewEndpoint(clientNode, c.network.NewTransport(clientNode.String()), largeMembership{},
+			core.NewEpochClock(time.Second))
+		endpoint.SetCluster(c.router.Endpoint().Cluster())
+		c.network.Attach(clientNode.String(), endpoint)
+		defer c.network.Detach(clientNode.String())
+		c.router = routing.NewRouter(endpoint, c.router.Map())
 		c.incrementCounter("a", 1)
 		c.waitUntilIdle()
 		leader, term := c.stores[1], c.stores[1].ListStatuses()[0].Term

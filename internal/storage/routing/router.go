@@ -215,7 +215,7 @@ func (r *Router) sendAttempt(
 	}
 	if maxDelay == 0 {
 		r.endpoint.Silence().RecordCallLatency(time.Since(start))
-		target.window.recordAnswer(start, received.IsOverloaded)
+		target.window.recordAnswer(start, received.IsOverloaded, r.endpoint.CountMembers())
 	}
 	if received.Leader == 0 {
 		target.rotateLeader(leader)

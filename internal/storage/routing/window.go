@@ -19,6 +19,9 @@ const (
 	OverloadLatency = 500 * time.Millisecond
 	// WindowLifetime is the time without such an answer after which the limit ends.
 	WindowLifetime = 3 * time.Second
+	// minTotalLimit is the lowest sum of the limits of all routers. Few routers keep below it by batching, and their
+	// refusals would only add retries.
+	minTotalLimit = 1024
 	// windowIncrement is the growth of the limit for each other answer.
 	windowIncrement = 0.25
 	// A request waits for the window the longer, the more work its refusal would discard.
@@ -91,7 +94,7 @@ func (w *window) releaseSlot() {
 
 // recordAnswer halves the limit at most once for each round trip. The first late answers change nothing, because a
 // pause of the leader causes those too.
-func (w *window) recordAnswer(sentAt time.Time, isOverloaded bool) {
+func (w *window) recordAnswer(sentAt time.Time, isOverloaded bool, routerCount int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !isOverloaded || time.Since(sentAt) <= OverloadLatency {
@@ -104,7 +107,7 @@ func (w *window) recordAnswer(sentAt time.Time, isOverloaded bool) {
 	if sentAt.Sub(w.congestedAt) > WindowLifetime {
 		w.reactedAt = now
 	} else if sentAt.After(w.reactedAt) {
-		w.reactedAt, w.limit = now, max(float64(w.inFlightCount)/2, 1)
+		w.reactedAt, w.limit = now, float64(max(w.inFlightCount/2, minTotalLimit/max(routerCount, 1), 1))
 	}
 	w.congestedAt = now
 }
