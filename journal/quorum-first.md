@@ -50,3 +50,19 @@ Two of five fsyncs would be 40%. A tenth of the commits were hedged, a shard tha
 A commit waits for the slowest of a quorum, and not for the fastest of all, until it is hedged. The two runs that were not saturated disagree on
 what that does to the median. For up to 0.5 s an entry is only on a majority, so a forced recovery after the loss of that majority can lose more.
 A new leader needs one more round trip for its first commit.
+
+## What remains
+
+With gathering and three replicas, 12 nodes with 60 shards at 100 files a second wrote 12.2 bytes for each new byte. That run had a reclaim delay of 10 s.
+
+| Cause | Bytes for a new byte | Explanation |
+|---|---|---|
+| Segments | 7.3 | Three replicas, and about as many zeros ahead of them |
+| WAL | 3.9 | 3.6 fsyncs for each entry, against the 3 of a quorum. Most of the 2.8 entries of a file have a client waiting. |
+| Flushes and compactions | 0.2 | The cluster was small. |
+| Other | 0.8 | Mostly pages that are written again, and the logs |
+
+The goal of 6 therefore needs the zeros to go, and fewer entries. A script appended 500 records of 25 kB to a file on ext4, each with an fdatasync,
+six times. With zeros ahead the device wrote 54 kB for each, and the median took 0.14 to 0.21 ms. Without, it wrote 33 kB, in 0.23 to 0.34 ms. So the zeros
+cost 2.5 bytes for a new byte, and take 0.1 ms off a save on that disk. They stay, because the latency of saves comes first, and a disk with slower
+flushes pays for two of them without the zeros.
