@@ -45,6 +45,11 @@ replica, and the generator was near its limit too, so the cause is not certain. 
 save is sent again in full. The limits now sum to at least 1,024, which leaves such a cluster alone. Its overload still queues at the coordinators, for
 up to 10 s at their admission, so the goal of quick refusals is not met there.
 
+That first version also ran on 96 hosts. At the design peak's load for each core, one run had 5 elections in 55 s, all handovers, and shed nothing. In
+another, one VM was starved: of 35 elections, 28 were handovers, 4 for a silent leader and 3 timeouts, and the routers refused 6,534 requests. A fill had
+2,980 refusals, and was a fifth slower than before, though with twice the splits and moves. Those two runs logged 1,380 and 2,268 saves with an unknown
+outcome. A router could refuse the second attempt of a command, which causes that. It now refuses only first attempts. Neither change has run on many hosts.
+
 ## Two witnesses of six voters
 
 This is not built, because shards have five voters. A read asks a majority, but it needs only to intersect each quorum of an election: the leader

@@ -57,10 +57,10 @@ With gathering and three replicas, 12 nodes with 60 shards at 100 files a second
 
 | Cause | Bytes for a new byte | Explanation |
 |---|---|---|
-| Segments | 7.3 | Three replicas, and about as many zeros ahead of them |
+| Segments | 7.3 | Three replicas. By calculation, 3 more are the zeros ahead of them, and the rest is erasure and compaction. |
 | WAL | 3.9 | 3.6 fsyncs for each entry, against the 3 of a quorum. Most of the 2.8 entries of a file have a client waiting. |
 | Flushes and compactions | 0.2 | The cluster was small. |
-| Other | 0.8 | Mostly pages that are written again, and the logs |
+| Other | 0.8 | What the kernel counts beyond the bytes of the writes |
 
 The goal of 6 therefore needs the zeros to go, and fewer entries. A script appended 500 records of 25 kB to a file on ext4, each with an fdatasync,
 six times. With zeros ahead the device wrote 54 kB for each, and the median took 0.14 to 0.21 ms. Without, it wrote 33 kB, in 0.23 to 0.34 ms. So the zeros

@@ -17,12 +17,15 @@ import (
 
 // offerLoad starts an increment every interval, and returns when all have ended. It passes each outcome to visit.
 func (c *testCluster) offerLoad(interval, duration time.Duration, visit func(latency time.Duration, err error)) {
+	const keyCount = 250
 	var requests sync.WaitGroup
 	var mu sync.Mutex
 	for index := range int(duration / interval) {
 		requests.Go(func() {
 			start := time.Now()
-			_, err := c.sendIncrement(c.newHeader(formatKey(index % 100)))
+			header := c.newHeader(formatKey(index % keyCount))
+			header.Caller = c.Context() // The leader then returns some commands for keys that are being written.
+			_, err := c.sendIncrement(header)
 			mu.Lock()
 			defer mu.Unlock()
 			visit(time.Since(start), err)

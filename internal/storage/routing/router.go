@@ -107,7 +107,7 @@ func (r *Router) executeUntil(ctx context.Context, deadline time.Time, kind shar
 			cause = errors.New("the shard map does not cover the key")
 		case attempt == 0 && calls[0].AllowsFollowerReads && target.followerReads.isHot.Load() && getTaskOrigin(ctx) == nil:
 			calls, cause = r.readFromFollower(ctx, target, calls), errNoFollower
-		case kind == shard.Control || GetMaxDelay(ctx) > 0 || getTaskOrigin(ctx) != nil: // Their senders bound these.
+		case isExemptFromWindow(ctx, kind, calls):
 			calls, cause = r.sendAttempt(ctx, deadline, target, calls)
 		case target.window.acquireSlot(ctx, len(calls)):
 			calls, cause = r.sendAttempt(ctx, deadline, target, calls)

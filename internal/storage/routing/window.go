@@ -3,11 +3,13 @@ package routing
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/counters"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // A leader that refused requests itself would spend about half as long on each as on a read, and its peers' messages
@@ -30,6 +32,13 @@ const (
 )
 
 var errOverloaded = errors.New("its leader is overloaded")
+
+// isExemptFromWindow is true for the requests that their senders bound, and for a repeated attempt, whose refusal would
+// have an unknown outcome.
+func isExemptFromWindow(ctx context.Context, kind shard.Kind, calls []*Call) bool {
+	return kind == shard.Control || GetMaxDelay(ctx) > 0 || getTaskOrigin(ctx) != nil ||
+		slices.ContainsFunc(calls, func(call *Call) bool { return call.wasSent })
+}
 
 // window limits the requests that a router has in flight to one shard. The zero value has no limit. It is safe for
 // concurrent use.
