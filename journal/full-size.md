@@ -55,6 +55,33 @@ and logged 1,893 elections.
 Without any fault, `status` was unhealthy for most of the first 14 minutes, and each minute at the design peak logged about 400 elections, 400 snapshots and 400 timeouts
 of the watermark. Up to 16 nodes in a phase found themselves slow.
 
+## The same on one machine
+
+`scripts/local-fleet.sh` has three presets. *New* is the code up to the commit "Record the full-size run and the cost of a request", with five voters. Old and new alternated for `large`, on a
+32-core VM that lost 5 to 20% of its time to other tenants. For `small` they ran side by side, on a busy machine.
+
+| Preset | Code | New save, p50 in ms | p99 | CPU for a request, ms | Context switches | Frames | fsyncs | Disk bytes for a new byte |
+|---|---|---|---|---|---|---|---|---|
+| `large`: 100 nodes, 650 to 690 shards, 500 saves/s | e0dbde8 | 41; 123; 58 | 116; 1,068; 219 | 8.0; 8.7; 8.5 | 148 | | | 10.9 |
+| | New | 13; 19; 8 | 38; 72; 145 | 4.8; 5.0; 4.9 | 64 | 14.6 | 2.5 | 10.9 |
+| `small`: 12 nodes on 4 cores, 500 shards, 60 saves/s | e0dbde8 | 11; 17; 15 | 53; 195; 112 | 7.2; 8.2; 7.9 | 174 | 30 | 5.1 | 12.5 |
+| | New | 8; 9; 10 | 33; 48; 50 | 4.9; 4.9; 5.0 | 81 | 16.2 | 3.6 | 11.0 |
+| `hot`: 24 nodes with a core each, 500 shards, 1,000 saves/s | e0dbde8 | 12 | 110 | 2.9 | 49 | | | 8.7 |
+
+Single figures are medians, and `hot` is one run. e0dbde8 has no counters, so its frames and fsyncs are from one run of the commit that added them.
+
+The CPU time of a request is no constant: it falls as a node gets busier, since more messages share a wakeup. A node of `large` gets 30 requests a second, one at the design peak 75, and one of `hot` 250.
+In `hot`, 40% of the requests over 50 ms waited longest for one host, as at full size. In `large` it was 7 to 9%.
+
+A temporary counter showed which calls the new code makes for each request, on 24 nodes at 100 saves a second:
+
+| Call | Count | Call | Count |
+|---|---|---|---|
+| Resolve a path, with two witnesses each | 0.67 | Acquire refs; release refs | 0.16; 0.16 |
+| Stale lookup in the index, mostly for reads | 0.58 | Linearizable lookup, with two witnesses each | 0.15 |
+| Read a block | 0.43 | `Commit`; `Relist` | 0.10; 0.10 |
+| Link; unlink | 0.19; 0.21 | Send a blob; probe one | 0.21; 0.20 |
+
 ## The question for separate machines
 
 On one machine, the nodes share their cores and their disk, and a message costs no more than a wakeup. That leaves two questions.
