@@ -92,3 +92,56 @@ On one machine, the nodes share their cores and their disk, and a message costs 
 
 A save involves about 15 hosts. With 96 nodes, those seldom coincide and a link seldom carries two frames at once, as with 400. So 24 VMs of 4 cores suffice. With `--projects 6`,
 their busiest project gets the 450 saves a second that it had at full size.
+
+## 96 hosts: e0dbde8 against the new code
+
+*New* is the code up to the commit "Let the followers of a hot shard serve its reads", with five voters. Both ran on the same 24 VMs, in six zones, through `scripts/fleet.sh`. Each had 1.6 million paths
+in 400 shards, and its own data, and they alternated with a restart 20 s before each run at the peak. The pool had 5,000 contents. The whole took 20 minutes and 33 core-hours.
+
+The scripts repeat the run: with e0dbde8 they measured the same 5 ms for a request and 14 disk bytes for a new byte as at full size. No request failed in any phase, and no read was wrong. The clients retried
+refusals for up to 30 s, which counts in the latencies. Other tenants took 4 to 11% of the VMs' time, unevenly.
+
+| Load | Code | New save, p50 in ms | Over the limit | p99 in ms | Over a round trip's | CPU for a request, ms | Disk bytes for a new byte | Elections |
+|---|---|---|---|---|---|---|---|---|
+| The design peak for each core: 1,200 saves/s, three runs of 55 s | e0dbde8 | 33; 47; 46 | 2.7; 3.3; 3.5 | 257; 438; 267 | 11; 14; 10 | 4.9; 5.0; 5.1 | 15; 14; 17 | 8; 11; 25 |
+| | New | 17; 31; 21 | 2.0; 2.7; 2.1 | 52; **1,328**; 157 | 5.5; **20**; 5.9 | 3.1; 3.7; 3.3 | 11; 11; 14 | 6; 42; 22 |
+| | Goal | | 2 | 150 | 3 | 1.5 | 6 | 0 |
+| The same in 6 projects, one run of 40 s | e0dbde8 | 64 | 6.8 | 289 | 17 | 3.6 | 15 | 4 |
+| | New | 29 | 2.5 | 262 | 9.6 | 2.9 | 19 | 18 |
+| 3,600 saves/s, one run of 35 s | e0dbde8 | 567 | 16 | 2,223 | 45 | 2.1 | 9 | 44 |
+| | New | 131 | 5.0 | 705 | 16 | 1.8 | 10 | 41 |
+
+The p50 is near its goal, and the others are missed. The limits of the runs at the peak were 12 to 14 ms for e0dbde8, and 9 to 12 for the new code, which leaves the machines more time.
+
+| Steps at the peak, mean ms of the three runs | All | `lookup` | `seal` | `link` | `commit`, beside `link` | `resolve` | `open` |
+|---|---|---|---|---|---|---|---|
+| e0dbde8: new save, typical | 29; 42; 41 | 5; 7; 7 | 9; 13; 12 | 13; 18; 17 | 11; 16; 16 | | |
+| New: the same | 16; 28; 19 | 3; 4; 3 | 4; 7; 5 | 7; 13; 8 | 7; 13; 9 | | |
+| e0dbde8: its slowest 1% | 395; 519; 305 | 86; 114; 68 | 76; 87; 60 | 112; 128; 103 | 167; 249; 114 | | |
+| New: the same | 60; 1,548; 193 | 12; 220; 44 | 11; 211; 29 | 22; 829; 58 | 27; 391; 88 | | |
+| e0dbde8: read, typical | 11; 16; 15 | | | | | 8; 12; 11 | 2; 3; 3 |
+| New: the same | 5; 11; 6 | | | | | 4; 8; 4 | 1; 3; 2 |
+
+| The machines' time at the peak, mean | Nodes | Kernel and tunnel outside them | Generators | Waiting for disks | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| e0dbde8 | 38% | 25% | 6% | 4% | 6% | 22% |
+| New | 25% | 18% | 6% | 4% | 7% | 40% |
+
+In the first run, a request of the new code took 11.2 frames, 0.46 log entries, 1.7 fsyncs and 46 context switches; e0dbde8 had 103 switches. It wrote 10.2 kB of log and 9.0 kB of blobs, for 1.9 kB of new content.
+Three replicas are 5.6 kB of that, and the rest is mostly the zeros that are written ahead of small batches. A sync of the log writes whole blocks of 4 KiB, so the goal of 6 needs far fewer of them.
+
+**Why the last were last.** In the new code's second run, the VMs lost the most time to other tenants, and the p99 of a bare round trip was 67 ms instead of 9 and 26. Three hosts of one VM were the slowest peer of at least 27% of the requests
+over 50 ms. Leaders refused 6,534 requests, heartbeats rose from 0.07 to 1.0 for a request, and only two hosts found themselves slow. That VM was probably starved, and kept its leaders. We cannot tell whether e0dbde8 would have fared
+better, since its runs had no such noise. In 6 projects, one host still held up 70% of the slow requests, against 92%, but there were a quarter as many of those. The cluster made 4 splits in those 40 s, against 1.
+
+**The fill became slower:** 18,100 files/s against 22,500, with a p99 of 5.1 s for a batch against 2.0 s, in one run each. The new code split twice as often, had 541 elections against 269, and logged 2,268 saves with an unknown outcome, which
+the clients repeated. We did not find out whether the refusals or the handovers are the cause. In both, two leaders held up about half of the batches, in `link`.
+
+| Other phases of the new code, one short run each | Result |
+|---|---|
+| 25 jobs/s | p50 83 ms, p99 247 ms, on 9 cores |
+| 55 saves/s of `fleet-artifacts` | Small new saves: p50 38 ms, p99 272 ms. New files from 32 MiB: p50 1.1 s, p99 5.4 s. |
+| 408 agents save one new 256 MiB layer in 20 s | One upload, of about 5 s. Afterwards a p99 of 49 to 69 ms in each 5 s. |
+| 240 agents read it at once | Half of the machines had finished after 5.6 s, 90% after 6.6 s, and the last after 7.4 s. |
+
+The new code has not run on 400 or 1,000 hosts, nor with a zone cut off.

@@ -115,6 +115,8 @@ when the second got huge pages too, so the gain may be anything up to 18%. The r
 
 ## What stands in the way
 
+With these changes and those to Raft and the outboxes, a request at the design peak takes [3.1 to 3.7 ms on separate machines](full-size.md#96-hosts-e0dbde8-against-the-new-code), against 4.9 to 5.1. The goal is missed.
+
 `perf`, with the kernel, of 28 nodes at 60 saves a second, with direct writes. A request was 20 frames and 4 fsyncs, and cost about 6 ms. The parts do not overlap.
 
 | By goroutine | Share | By mode | Share |
