@@ -128,7 +128,7 @@ The p50 is near its goal, and the others are missed. The limits of the runs at t
 | New | 25% | 18% | 6% | 4% | 7% | 40% |
 
 In the first run, a request of the new code took 11.2 frames, 0.46 log entries, 1.7 fsyncs and 46 context switches; e0dbde8 had 103 switches. It wrote 10.2 kB of log and 9.0 kB of blobs, for 1.9 kB of new content.
-Three replicas are 5.6 kB of that, and the rest is mostly the zeros that are written ahead of small batches. A sync of the log writes whole blocks of 4 KiB, so the goal of 6 needs far fewer of them.
+Three replicas are 5.6 kB of that, and the rest is probably the zeros that are written ahead of small batches. A sync of the log writes whole blocks of 4 KiB, so the goal of 6 needs far fewer of them.
 
 **Why the last were last.** In the new code's second run, the VMs lost the most time to other tenants, and the p99 of a bare round trip was 67 ms instead of 9 and 26. Three hosts of one VM were the slowest peer of at least 27% of the requests
 over 50 ms. Leaders refused 6,534 requests, heartbeats rose from 0.07 to 1.0 for a request, and only two hosts found themselves slow. That VM was probably starved, and kept its leaders. We cannot tell whether e0dbde8 would have fared
