@@ -26,3 +26,60 @@ The old rule kept the median if it still divided the load an interval later. Inc
 each such split leaves a cold shard behind. The drift of the median is below the noise of 512 samples. The saves at the growing end are a clear signal, though:
 they all fall between two neighbors of the previous sample. That shows only a directory with at least 3% of a shard's requests at its end, but the preference for high
 directories already protects those that have less than three quarters of the load.
+
+My first rule accepted such a run anywhere. It passed its tests, whose keys were independent, and failed its first fill: one job makes several requests for
+neighboring keys, so the directory of all projects seemed to grow, and the namespace stayed in one shard. The run must now be in the last eighth of its directory.
+Names that increase in the middle of a directory are therefore not recognized, and can leave cold shards behind.
+
+## Measurements
+
+24 nodes were pinned to one core each, in a new cluster, with `scripts/fleet.sh`. Other work kept the machine's load average between 25 and 80, so the latencies
+are rough. *Before* is the parent of "Split shards and move leaders by measured load". *After* also has [follower reads](follower-reads.md), which the
+shards of single projects can start once they are separated, and a few unrelated commits.
+
+| `fleet --projects 8 --rate 1300`, 20 s | Before, two runs | After, three runs |
+|---|---|---|
+| Namespace shards at the end | 2, 2 | 8, 8, 8 |
+| p50 of saves, ms | 15, 13 | 11, 9, 7 |
+| p99 of saves, ms | 257, 272 | 153, 72, 43 |
+| p99 of reads, ms | 145, 163 | 62, 46, 34 |
+| Requests over 50 ms | 14,579, 6,636 | 2,686, 1,550, 421 |
+| Use of the busiest core, at most | 95%, 92% | 80%, 80%, 79% |
+| CPU of the nodes for a request, ms | 1.37, 1.41 | 1.71, 1.73, 1.55 |
+
+In the run whose log I read, the eight projects were separated at their boundaries within 7 s of the first split, and no shard split inside one. The price is a fifth more CPU time.
+More shards have smaller batches, and these short runs include the moves of their replicas.
+
+| `fleet-fill --clients 48`, 30 s, one run each | Before | After |
+|---|---|---|
+| Namespace and index shards at the end | 2 and 8 | 23 and 24 |
+| Files a second | 17,400 | 20,300 |
+| CPU time of the busiest node, over the least busy | 3.4 | 1.6 |
+
+The spread now takes about 15 s, and then the processors bound the fill. It has not been run on 400 hosts.
+
+With 2,000 projects at a steady 1,300 saves a second, a new cluster had 15 namespace shards after 70 s, and no node had over 1.5 times the CPU time of another. It logged 34
+splits and elections in the first 12 s of the load, and 7 in the last 30 s. A run of several minutes must still show that they end.
+
+## One range's writes, and striping
+
+With `--projects 1`, no namespace shard split, as intended. One leader on one core then served:
+
+| Workload | Rate | State of the leader |
+|---|---|---|
+| `fleet`, with follower reads | 1,500 saves and 1,200 deletes a second | 70% busy, and still the host that most slow requests waited for |
+| `fleet-new` | 3,000 saves a second | About 85% busy. 88% of the slow requests waited for its `link`. |
+| `fleet-fill` | 16,400 files a second | Saturated. 98% of the slow requests waited for its `link`, and some were refused. |
+
+So the writes of one range do bound that load, and four times one leader's rate needs several leaders. The bound also matters for the fill: at 200,000 files a second,
+the busiest of 2,000 projects has 18,000. This design is **not built**:
+
+- A hot node *stripes* a growing directory, at the step at which it now starts follower reads. It takes a key `K` beyond the directory's present end, and a count `N`.
+  A path from `K` to the end of the directory then has the routing key `K`, a byte of its hash modulo `N`, and its remainder.
+- That range is empty when it is created, so no row moves. The stripes are ordinary shards over those routing keys, and split, move and recover as others do.
+- The rule (`K`, the end, `N`) is in each stripe's descriptor, and a shard refuses a key that was computed without it. Routers therefore learn it from a redirect.
+- The hash covers the path up to the child of the directory, which is the build. One job's batch, and a listing or a deletion of one build, then stay in one shard.
+  This divides the load only if many builds run at once.
+- A listing of the directory merges `N` ordered pages. Each page is linearizable by itself, as those of neighboring shards are today.
+- Everything that scans a range in path order needs that merge too: retention, usage, backup and the trash. That is most of the work, and the risk.
+- Striping ends by a second key, beyond which paths are in order again. The old stripes stay until retention has emptied them, and then merge.
