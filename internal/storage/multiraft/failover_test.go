@@ -104,7 +104,7 @@ func TestBlockedLeaderIsReplaced(t *testing.T) {
 	}{
 		{core.Version5, false, blockedLeaderTicks - 1, blockedLeaderTicks + 1},
 		{core.Version5, true, saturatedTicks - 1, saturatedTicks + 1},
-		{core.Version4, false, blockedLeaderTicks, blockedLeaderTicks + 4*electionTicks},
+		{core.Version4, false, blockedLeaderTicks, blockedLeaderTicks + 2*electionTicks},
 	} {
 		runClusterAtVersion(t, expected.version, 3, 3, func(c *testCluster) {
 			c.incrementCounter("a", 1)
