@@ -61,6 +61,20 @@ The spread now takes about 15 s, and then the processors bound the fill. It has 
 With 2,000 projects at a steady 1,300 saves a second, a new cluster had 15 namespace shards after 70 s, and no node had over 1.5 times the CPU time of another. It logged 34
 splits and elections in the first 12 s of the load, and 7 in the last 30 s. A run of several minutes must still show that they end.
 
+The same two versions then ran alternately on a virtual machine with no other work. Its processors waited for their host for 73, 4 and 10 s in the runs
+before, and for 72, 16 and 32 s in those after.
+
+| Three runs each | Before | After |
+|---|---|---|
+| `fleet --projects 8 --rate 1800`, 15 s: p50 of saves, ms | 169, 17, 27 | 15, 10, 15 |
+| p99 of saves, ms | 1,047, 112, 252 | 2,503, 95, 233 |
+| CPU of the nodes for a request, ms | 1.38, 1.06, 1.10 | 1.45, 1.32, 1.40 |
+| `fleet-fill --clients 48`, 22 s: files a second | 15,600, 20,100, 19,300 | 21,600, 21,400, 22,300 |
+| Namespace shards at the end | 2, 2, 2 | 22, 20, 21 |
+
+The median improves, but **these runs show no gain in the p99**. The worst one had a p99 of 81 ms or less for 10 s, and of 2.8 s in its last 5 s. The third logged 28 writes
+with an unknown outcome. I found the cause of neither. The busiest node still used about 90% of its core, and the runs end while replicas move.
+
 ## One range's writes, and striping
 
 With `--projects 1`, no namespace shard split, as intended. One leader on one core then served:
