@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -31,6 +32,7 @@ func (c *testCluster) requireHotCounter(expected counter) {
 func (c *testCluster) startHotShard() *Leader {
 	c.moveLeader("a", 1)
 	c.waitUntilIdle()
+	synctest.Wait()
 	for _, store := range c.stores {
 		store.machines[shard.Namespace].Handlers[encodeCounterQuery("a").Code].AllowsFollowerReads = true
 	}
@@ -85,6 +87,7 @@ func TestFollowerReadSharesNoRoundThatHasStarted(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		leader, resumed := c.startHotShard(), make(chan struct{})
 		time.Sleep(time.Millisecond)
+		synctest.Wait()
 		// The first read index is delayed after the leader has determined it.
 		handler := &leader.replica.machine.Handlers[fsm.CodeReadIndex]
 		query := handler.Query
@@ -108,12 +111,14 @@ func TestLeaderAnswersNoReadBeforeItHasAppliedItsCommits(t *testing.T) {
 		c.requireCounter("a", 1)
 		handler := &leader.replica.machine.Handlers[incrementCommand.EncodeCall(fsm.Header{}, &codec.Empty{}).Operation.Code]
 		apply := handler.Apply
+		synctest.Wait()
 		leader.replica.postFunction(func() {
 			handler.Apply = func(tx *fsm.Transaction, key shard.Key, payload []byte) ([]byte, error) {
 				<-resumed // A follower may have served the result by now.
 				return apply(tx, key, payload)
 			}
 		})
+		synctest.Wait()
 		go c.incrementCounter("a", 1)
 		time.Sleep(time.Millisecond)
 		time.AfterFunc(time.Millisecond, func() { close(resumed) })
