@@ -145,3 +145,8 @@ the clients repeated. We did not find out whether the refusals or the handovers 
 | 240 agents read it at once | Half of the machines had finished after 5.6 s, 90% after 6.6 s, and the last after 7.4 s. |
 
 The new code has not run on 400 or 1,000 hosts, nor with a zone cut off.
+
+## 96 hosts again: the fill and a lost zone
+
+Routers have since stopped refusing second attempts, their limits have a higher minimum, and the namespace splits under a fill. Does that end the slower fill? Does `status` stay healthy
+without a fault, and what happens when a zone is cut off, or at five times the peak? All four need hundreds of routers' worth of separate cores, so the set-up is the same.

@@ -32,8 +32,9 @@ func TestAbandonedSaveHoldsItsQuotaUntilItCommits(t *testing.T) {
 			return !isReplica
 		})]
 		leaderAddress := cluster.Addresses[slices.Index(cluster.Nodes, leader)]
+		members := slices.Clone(cluster.Nodes) // The cleanup changes cluster.Nodes, and does not wait for the timer.
 		setFollowersBlocked := func(isBlocked bool) {
-			for index, follower := range cluster.Nodes {
+			for index, follower := range members {
 				if follower != leader && follower != coordinator {
 					cluster.Network.SetBlocked(cluster.Addresses[index], leaderAddress, isBlocked)
 				}
