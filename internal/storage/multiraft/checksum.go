@@ -96,6 +96,7 @@ func (c *checksumJobs) applyMark(tx *fsm.Transaction, _ shard.Key, request *chec
 	reader, snapshot := tx.CaptureReader(c.store.config.DB)
 	isRunning := c.store.group.Go(func() {
 		defer close(job.done)
+		defer job.cancel() // The job remains for later polls, but its context need not.
 		job.reply.Checksum, job.reply.RowCount, job.err = r.machine.ComputeChecksum(reader,
 			func() error { return c.waitForNextPage(job.ctx) })
 		job.err = errors.Join(job.err, snapshot.Close())
