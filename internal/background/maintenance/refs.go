@@ -1,10 +1,8 @@
 package maintenance
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -41,17 +39,11 @@ func (s *Service) ReconcileRefs(ctx context.Context) error {
 	if err := s.config.Watermark.WaitUntilAbove(ctx, s.epochs.Now()); err != nil {
 		return err
 	}
-	if err := s.verifyTrees(ctx); err != nil {
-		return err
-	}
 	if err := s.restoreRefs(ctx); err != nil {
 		return err
 	}
 	// This comes second, because restoreRefs may restore the ref of a link that is deleted meanwhile.
-	if err := s.releaseOrphanedRefs(ctx, s.index.ScanRefs(ctx, false)); err != nil {
-		return err
-	}
-	return s.releaseOrphanedRefs(ctx, s.index.ScanSubtreeRefs(ctx))
+	return s.releaseOrphanedRefs(ctx)
 }
 
 func (s *Service) restoreRefs(ctx context.Context) error {
@@ -60,7 +52,7 @@ func (s *Service) restoreRefs(ctx context.Context) error {
 			return err
 		}
 		missing, err := FindDanglingRefs(ctx, s.config.Router, ListLinkedRefs(links))
-		if err := cmp.Or(err, refuseTreeRefs(missing)); err != nil {
+		if err != nil {
 			return err
 		}
 		sizes := map[core.Fingerprint]int64{}
@@ -76,8 +68,8 @@ func (s *Service) restoreRefs(ctx context.Context) error {
 
 // releaseOrphanedRefs runs while reclamation is suspended, so a release removes no content yet. If a further
 // forced recovery revives a link, the next ReconcileRefs restores its ref.
-func (s *Service) releaseOrphanedRefs(ctx context.Context, pages iter.Seq2[[]index.Ref, error]) error {
-	for refs, err := range pages {
+func (s *Service) releaseOrphanedRefs(ctx context.Context) error {
+	for refs, err := range s.index.ScanRefs(ctx, false) {
 		if err != nil {
 			return err
 		}
@@ -93,15 +85,13 @@ func (s *Service) releaseOrphanedRefs(ctx context.Context, pages iter.Seq2[[]ind
 func ListLinkedRefs(links []fsm.Record[core.File]) (refs []index.Ref) {
 	for _, link := range links {
 		if file := &link.Value; file.Size > 0 {
-			refs = append(refs, index.Ref{
-				Fingerprint: file.Fingerprint, ID: file.Ref, Path: core.Path(link.Key), IsSubtree: file.Tree != nil,
-			})
+			refs = append(refs, index.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: core.Path(link.Key)})
 		}
 	}
 	return refs
 }
 
-// FindDanglingRefs returns those of refs that the namespace names, that the index lacks, and that no outbox will deliver.
+// FindDanglingRefs returns those of refs that a link names, that the index lacks, and that no outbox will deliver.
 func FindDanglingRefs(ctx context.Context, router *routing.Router, refs []index.Ref) ([]index.Ref, error) {
 	// An acquisition may be delivered during the first round. The second finds its ref.
 	for range 2 {
@@ -109,14 +99,9 @@ func FindDanglingRefs(ctx context.Context, router *routing.Router, refs []index.
 		if err != nil {
 			return nil, err
 		}
-		treeRefs, err := selectAcquiredTreeRefs(ctx, router, missing)
-		if err != nil {
+		if refs, err = selectAcquiredRefs(ctx, router, missing); err != nil {
 			return nil, err
 		}
-		if refs, err = selectAcquiredRefs(ctx, router, slices.DeleteFunc(missing, isTreeRef)); err != nil {
-			return nil, err
-		}
-		refs = append(refs, treeRefs...)
 	}
 	return refs, nil
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/service/refsum"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -14,12 +13,10 @@ import (
 
 // MachineConfig holds the dependencies of the namespace's leaders.
 type MachineConfig struct {
-	Members                 core.Membership
-	GetPolicies             PolicySource
-	DeliverAcquisitions     multiraft.Delivery[Acquisition]
-	DeliverReleases         multiraft.Delivery[Release]
-	DeliverTreeAcquisitions multiraft.Delivery[TreeAcquisition]
-	DeliverTreeReleases     multiraft.Delivery[TreeRelease]
+	Members             core.Membership
+	GetPolicies         PolicySource
+	DeliverAcquisitions multiraft.Delivery[Acquisition]
+	DeliverReleases     multiraft.Delivery[Release]
 	// GetIndexGeneration returns the newest known generation of the index shard of a content.
 	GetIndexGeneration func(core.Fingerprint) uint64
 }
@@ -30,9 +27,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	tasks := []multiraft.Task{
 		multiraft.NewOutboxTask(Acquisitions, config.DeliverAcquisitions),
 		multiraft.NewOutboxTask(Releases.SelectRows(isAcquired), config.DeliverReleases),
-		multiraft.NewOutboxTask(TreeAcquisitions, config.DeliverTreeAcquisitions),
-		multiraft.NewOutboxTask(TreeReleases.SelectRows(isTreeRefAcquired), config.DeliverTreeReleases),
-		collector.runRounds, expireLinks, expireLeases, markTemporaryLinks,
+		collector.runRounds, expireLinks, markTemporaryLinks,
 		config.GetPolicies.followProtections, purgeExpired, usage.maintainIndex,
 	}
 	machine := &fsm.Machine{
@@ -40,7 +35,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 		RetainedTables: []fsm.Table{trashTable},
 		RowTypes: fsm.RowTypes{
 			linkTable: &core.File{}, acquisitionTable: &Acquisition{}, trashTable: &TrashedFile{},
-			fsm.SettingTable: &shardSetting{}, listTable: &ChildList{},
+			fsm.SettingTable: &shardSetting{},
 		},
 		Measure: func(reader *fsm.Reader, key shard.Key, value []byte) shard.Counters {
 			return measureLink(new(decodeLink(reader, key, value)))
@@ -62,7 +57,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	checkUnlinkQuery.Handle(machine, serveCheckUnlink)
 	listQuery.Handle(machine, serveList)
 	RefResolver.Handle(machine, hasRef)
-	RefScanner.Handle(machine, refsum.MergeSources(scanRefs, refsum.MergeSources(scanListRefs, scanHoldRefs)))
+	RefScanner.Handle(machine, scanRefs)
 	resolveRefQuery.Handle(machine, serveResolveRef)
 
 	protectCommand.Handle(machine, applyProtect)
@@ -80,7 +75,6 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	creationQuery.Handle(machine, usage.serveCreations)
 	timesQuery.Handle(machine, usage.serveTimes)
 	agedQuery.Handle(machine, usage.serveAged)
-	handleTrees(machine)
 	return multiraft.HostedMachine{Machine: machine, Tasks: tasks}
 }
 
@@ -96,14 +90,7 @@ func serveStat(_ context.Context, reader *fsm.Reader, key shard.Key, _ *codec.Em
 	if current == nil {
 		return Resolution{}, newNotFoundError(key)
 	}
-	return newResolution(reader, key, current), nil
-}
-
-func newResolution(reader *fsm.Reader, key shard.Key, file *core.File) Resolution {
-	if file.Tree != nil {
-		return Resolution{File: *file, TreeEpoch: reader.LoggedEpoch()}
-	}
-	return Resolution{File: *file, Acquisition: Acquisitions.Get(reader, key, file.Ref)}
+	return Resolution{File: *current, Acquisition: Acquisitions.Get(reader, key, current.Ref)}, nil
 }
 
 func serveBoundedStat(

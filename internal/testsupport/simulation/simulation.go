@@ -34,7 +34,6 @@ type simulation struct {
 	*scenario
 	round
 	upgradeProgress
-	treeWorkload
 	network   *rpctest.Network
 	instances []*instance
 	rootToken auth.Token
@@ -95,7 +94,6 @@ func Run(seed uint64, logLevel slog.Level) {
 			logger:    slog.New(logHandler{slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: logLevel})}),
 		}
 		s.drawInitialVersion()
-		s.drawTreeWorkload()
 		s.createCluster()
 		for _, disturb := range s.rounds {
 			s.runRound(disturb)
@@ -164,7 +162,6 @@ func (s *simulation) runRound(disturb disturbance) {
 		activities.Go(func() { s.runClient(ctx) })
 	}
 	activities.Go(func() { s.runPolicyClient(ctx) })
-	activities.Go(func() { s.runTreeClients(ctx) })
 	activities.Go(func() { retained.runRequests(ctx) })
 	activities.Go(func() { s.monitorInvariants(ctx) })
 	activities.Go(func() { s.finalizeDuringRound(ctx) })
@@ -175,7 +172,6 @@ func (s *simulation) runRound(disturb disturbance) {
 	s.waitForConvergence()
 	s.completeFinalization()
 	s.readAllPaths()
-	s.checkAllTrees()
 	retained.checkDeletes()
 	retained.checkDeletes()
 	if s.mayHaveLostData {
@@ -192,8 +188,7 @@ func (s *simulation) readAllPaths() {
 
 func (s *simulation) checkHistory() {
 	operations := slices.DeleteFunc(s.recorder.ListOperations(), func(operation history.Operation) bool {
-		path := core.Path(operation.Path)
-		return !slices.Contains(s.paths, path) && !slices.Contains(s.treePaths, path)
+		return !slices.Contains(s.paths, core.Path(operation.Path))
 	})
 	if err := history.CheckLinearizability(operations); err != nil {
 		s.reportViolation("%v", err)
