@@ -36,6 +36,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [A healthy cluster that refused deletes](outbox-collapse.md)
 - [Audits by sums](audit-sums.md)
 - [Freeing a deleted replica in steps](gradual-release.md)
+- [One cluster version, and rolling upgrades](version-gate.md)
 - [Checksums of the replicas in production](replica-checksums.md)
 - [Needless moves after a fill](needless-moves.md)
 - [The packages of a shard](shard-packages.md)
@@ -145,7 +146,9 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Entries go to a quorum first](quorum-first.md)
 - [Gathering background commands](gathered-commands.md)
 - [Saves beside a mass delete](bulk-deletes.md)
+- [Elections and refusals under load](leader-overload.md)
 - [Hot ranges](hot-ranges.md)
+- [Reads at followers](follower-reads.md)
 
 ## Testing
 

@@ -149,4 +149,32 @@ The new code has not run on 400 or 1,000 hosts, nor with a zone cut off.
 ## 96 hosts again: the fill and a lost zone
 
 Routers have since stopped refusing second attempts, their limits have a higher minimum, and the namespace splits under a fill. Does that end the slower fill? Does `status` stay healthy
-without a fault, and what happens when a zone is cut off, or at five times the peak? All four need hundreds of routers' worth of separate cores, so the set-up is the same.
+without a fault, and what happens when a zone is cut off, or at six times the peak? Each needs many routers on separate cores, so the set-up is the same.
+
+The code is that of the commit "Allow one election timeout after a blocked leader at version 4". Each fill was of a new cluster and lasted 50 s, and the two versions alternated twice.
+
+| Fill | e0dbde8 | New |
+|---|---|---|
+| Files a second | 26,100; 23,700 | 22,500; 22,600 |
+| p99 of a batch, s | 2.2; 2.0 | 2.8; 3.9 |
+| Namespace shards at the end | 28; 18 | 121; 132 |
+| Elections; snapshots | 181; 210 and 169; 197 | 438; 512 and 416; 339 |
+| CPU for a batch, ms | 325; 315 | 366; 371 |
+| `status` right afterwards | `content_misplaced` twice | Healthy twice |
+
+The saves with an unknown outcome are gone, but **the fill is still 5 to 14% slower.** The new code writes the third replica during the save, and splits and moves over twice as much. Three hosts
+still held up about half or more of the batches, mostly in `link`. After the second fill, one node had 64 replicas against a median of 11, and a minute later 17.
+
+The other phases ran once each, on the new code only, after the second fill.
+
+| Load | New save, p50 in ms | Over the limit | p99 in ms | Over a round trip's | CPU for a request, ms | Elections | Failed saves |
+|---|---|---|---|---|---|---|---|
+| The design peak for each core, 40 s | 19 | 2.0 | 86 | 5.5 | 3.0 | 7 | 0 |
+| The same from five zones; the sixth is cut off after about 10 s | 23 | 2.3 | 145 | 5.9 | | 76 | 0 |
+| Six times the peak, 25 s | 4,625 | 89 | 25,395 | 53 | 2.1 | 379 | 33 of 181,116 |
+
+At the peak, the machines were 43% idle, the nodes wrote 10 bytes for a new byte, and three hosts of one VM were the slowest peer of 47% of the 2,999 requests over 50 ms. `status` named the lost zone as
+`zone_unreachable`, and was healthy again within about 30 s of its return.
+
+**Overload is not solved.** The machines were 3% idle. Routers refused 107,037 requests, the clients repeated them for up to 30 s, and 28,877 saves were logged with an unknown outcome. Most
+elections followed a timeout or a lost quorum. The limits in the routers protect one leader, but here every node lacked processor time, which probably needs refusals at the coordinators' admission.

@@ -43,6 +43,9 @@ index shard then gets a command every two seconds.
 
 The later checkpoint shows no gain here. It stayed because outbox rows now live for up to three seconds: without it, `TestWorkOfSingleRequests` counts 7% more rows written to Pebble for a save.
 
+That test's measurement now lasts 90 s instead of 40, to include the later checkpoints. Its limits for goroutines and allocations rose with it, by up to 40% for reads and deletes: those two counters
+cover the whole process, and the subtraction of the idle work is inexact.
+
 ## What is left
 
 - Each acquisition and release is still one call. A batch of 200 files could group them by host.
