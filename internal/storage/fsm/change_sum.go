@@ -37,7 +37,14 @@ func (t *Transaction) AddToSum(epoch core.Epoch, delta uint64) {
 // CollectSum returns the sum of kind, without the addends from the period that contains epoch onward. It fails if
 // epoch is more than 24 epochs old, and may fail during a merge.
 func CollectSum(ctx context.Context, router *routing.Router, kind shard.Kind, epoch core.Epoch) (sum uint64, _ error) {
-	calls, err := newSumQuery(kind).CallAllShards(ctx, router, epoch, func(report sumReport) shard.Key { return report.End })
+	calls, err := newSumQuery(
+		kind,
+	).CallAllShards(
+		ctx,
+		router,
+		epoch,
+		func(report sumReport) shard.Key { return report.End },
+	)
 	if err != nil {
 		return 0, err
 	}

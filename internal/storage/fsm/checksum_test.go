@@ -45,8 +45,14 @@ func BenchmarkChecksumOfAMillionLinks(b *testing.B) {
 	for index := range rowCount {
 		path := fmt.Sprintf("projects/%04d/builds/%06d/artifact-%d.tar.gz", index/10_000, index/10, index%10)
 		file := core.File{
-			Path: core.Path(path), Fingerprint: sha256.Sum256([]byte(path)), Size: int64(index), Ref: core.NewID[core.RefID](),
-			Modified: 1 << 40, Attributes: core.Attributes{ContentType: "application/gzip"},
+			Path: core.Path(
+				path,
+			),
+			Fingerprint: sha256.Sum256([]byte(path)),
+			Size:        int64(index),
+			Ref:         core.NewID[core.RefID](),
+			Modified:    1 << 40,
+			Attributes:  core.Attributes{ContentType: "application/gzip"},
 		}
 		key := (&Row{Table: table, Key: shard.Key(path)}).AppendKey(nil, shard.Namespace)
 		require.NoError(b, db.Set(key, codec.Encode(&file), pebble.NoSync))

@@ -30,13 +30,18 @@ func NewReadIndexQuery(kind shard.Kind) Query[ReadIndexRequest, ReadIndex] {
 }
 
 func serveReadIndex(_ context.Context, reader *Reader, _ shard.Key, _ *ReadIndexRequest) (ReadIndex, error) {
-	return ReadIndex{Shard: reader.descriptor.ID, Generation: reader.descriptor.Generation, Applied: reader.state.Applied}, nil
+	return ReadIndex{
+		Shard:      reader.descriptor.ID,
+		Generation: reader.descriptor.Generation,
+		Applied:    reader.state.Applied,
+	}, nil
 }
 
 // HasReached reports whether the replica has applied the entry of index. The generation tells a log that a forced
 // recovery has replaced from its successor.
 func (s *State) HasReached(index *ReadIndex) bool {
-	return s.Descriptor.ID == index.Shard && s.Descriptor.Generation >= index.Generation && s.Applied.Compare(index.Applied) >= 0
+	return s.Descriptor.ID == index.Shard && s.Descriptor.Generation >= index.Generation &&
+		s.Applied.Compare(index.Applied) >= 0
 }
 
 // AllowFollowerReads returns a query that the followers answer while the shard is hot. It stays linearizable, and its

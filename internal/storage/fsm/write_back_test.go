@@ -46,11 +46,19 @@ func newTableFixture(t *testing.T) tableFixture {
 			for _, row := range []Row{
 				{Table: plainTable, Key: key}, {Table: secondaryTable, Partition: partition, Key: key},
 			} {
-				require.NoError(t, db.Set(row.AppendKey(nil, shard.Namespace), codec.Encode(new(storedCounter)), pebble.NoSync))
+				require.NoError(
+					t,
+					db.Set(row.AppendKey(nil, shard.Namespace), codec.Encode(new(storedCounter)), pebble.NoSync),
+				)
 			}
 		}
 	}
-	return tableFixture{t, db, &State{Descriptor: shard.Descriptor{Kind: shard.Namespace, Start: "c", End: "w"}}, &WriteBackTable{}}
+	return tableFixture{
+		t,
+		db,
+		&State{Descriptor: shard.Descriptor{Kind: shard.Namespace, Start: "c", End: "w"}},
+		&WriteBackTable{},
+	}
 }
 
 func (f tableFixture) runCommand(apply func(*Transaction)) {
@@ -134,7 +142,10 @@ func TestWriteBackTableMatchesAMap(t *testing.T) {
 			})
 			if random.IntN(40) == 0 {
 				end := Row{Table: secondaryTable, Partition: random.Uint64N(3)}
-				bounds := Span{(&Row{Table: end.Table}).appendBound(nil, shard.Namespace), end.appendBound(nil, shard.Namespace)}
+				bounds := Span{
+					(&Row{Table: end.Table}).appendBound(nil, shard.Namespace),
+					end.appendBound(nil, shard.Namespace),
+				}
 				f.runCommand(func(tx *Transaction) { tx.deleteRows(bounds) })
 				maps.DeleteFunc(model, func(row Row, _ storedCounter) bool {
 					return row.Table == end.Table && row.Partition < end.Partition

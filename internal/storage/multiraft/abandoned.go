@@ -23,7 +23,9 @@ type awaitedCommands struct {
 }
 
 // executeAwaitedCommands is executeOperations for a request with a CallerTime. Returned commands count as misrouted.
-func (r *replica) executeAwaitedCommands(ctx context.Context, received *routing.Request) ([]routing.Result, *routing.WriteTime) {
+func (r *replica) executeAwaitedCommands(
+	ctx context.Context, received *routing.Request,
+) ([]routing.Result, *routing.WriteTime) {
 	r.recordLoad(received.Operations)
 	awaited := &awaitedCommands{callerTime: *received.CallerTime}
 	submitted := &submission{operations: received.Operations, awaited: awaited}

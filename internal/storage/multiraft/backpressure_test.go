@@ -51,9 +51,13 @@ func TestDeposedLeaderRedirectsItsWaiters(t *testing.T) {
 		c.findLeader("").replica.backlog.addRows(2 * c.stores[1].config.MaxOutboxRows)
 		time.AfterFunc(maxOutboxWait/10, func() { c.findLeader("").TransferLeadership(2) })
 		start := time.Now()
-		request := &routing.Request{Kind: shard.Namespace, Shard: c.findLeader("").replica.id, Operations: []routing.Operation{
-			enqueueCommand.EncodeCall(fsm.Header{Key: "a"}, new(core.NewID[core.RefID]())).Operation,
-		}}
+		request := &routing.Request{
+			Kind:  shard.Namespace,
+			Shard: c.findLeader("").replica.id,
+			Operations: []routing.Operation{
+				enqueueCommand.EncodeCall(fsm.Header{Key: "a"}, new(core.NewID[core.RefID]())).Operation,
+			},
+		}
 		reply, err := routing.ExecuteMethod.Call(c.Context(), c.router.Endpoint(), 1, request)
 		require.NoError(c, err)
 		require.Empty(c, reply.Results)

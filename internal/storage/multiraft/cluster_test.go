@@ -127,9 +127,13 @@ func runClusterAtVersion(
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
-			version: version,
-			T:       t, network: rpctest.NewNetwork(1), disks: map[core.NodeID]*vfs.MemFS{}, stores: map[core.NodeID]*Store{},
-			clockOffsets: map[core.NodeID]time.Duration{}, delivered: map[[16]byte]int{},
+			version:      version,
+			T:            t,
+			network:      rpctest.NewNetwork(1),
+			disks:        map[core.NodeID]*vfs.MemFS{},
+			stores:       map[core.NodeID]*Store{},
+			clockOffsets: map[core.NodeID]time.Duration{},
+			delivered:    map[[16]byte]int{},
 		}
 		const clientNode core.NodeID = 100
 		c.router = c.attachRouter(clientNode)

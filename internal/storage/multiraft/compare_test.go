@@ -25,7 +25,10 @@ func (c *testCluster) compareReplicas(key shard.Key) *Comparison {
 // storeCounter writes a row to the disk of node, without the log.
 func (c *testCluster) storeCounter(node core.NodeID, key shard.Key, value counter) {
 	row := fsm.Row{Table: counterTable, Key: key}
-	require.NoError(c, c.stores[node].config.DB.Set(row.AppendKey(nil, shard.Namespace), codec.Encode(&value), pebble.NoSync))
+	require.NoError(
+		c,
+		c.stores[node].config.DB.Set(row.AppendKey(nil, shard.Namespace), codec.Encode(&value), pebble.NoSync),
+	)
 }
 
 func requireAgreement(t require.TestingT, comparison *Comparison, omitted ...core.NodeID) {

@@ -61,7 +61,9 @@ func (q *deferredQueue) addLocked(sender *replica, outbound outboundMessage) {
 	if queued := q.findAppend(sender, outbound.node); queued != nil {
 		if previous := queued.message; previous.isContinuedBy(next) {
 			coverage.Mark("deferred appends were merged")
-			next.Index, next.LogTerm, next.Entries = previous.Index, previous.LogTerm, append(previous.Entries, next.Entries...)
+			next.Index, next.LogTerm, next.Entries = previous.Index, previous.LogTerm, append(
+				previous.Entries,
+				next.Entries...)
 			queued.message = next
 			return
 		}

@@ -28,7 +28,11 @@ func TestKeyedCommandsResumeAfterAllClocksRanAhead(t *testing.T) {
 			time.Sleep(30 * time.Second)
 		}
 		require.NoError(c, c.findLeader("").Split(c.Context(), "k"))
-		pruned := []fsm.Header{newKeyedHeader("a", time.Hour), newKeyedHeader("k", 3*time.Hour), newKeyedHeader("l", offset)}
+		pruned := []fsm.Header{
+			newKeyedHeader("a", time.Hour),
+			newKeyedHeader("k", 3*time.Hour),
+			newKeyedHeader("l", offset),
+		}
 		for _, header := range pruned {
 			c.requireIncrement(header, 1, nil)
 		}

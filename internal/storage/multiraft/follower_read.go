@@ -57,7 +57,8 @@ func (l *Leader) SetHot(isHot bool) { l.replica.followerReads.isHot.Store(isHot)
 
 // isHot returns the value of routing.Response.IsHot.
 func (r *replica) isHot() bool {
-	return (r.followerReads.isHot.Load() || r.store.config.AreAllShardsHot) && r.store.endpoint.Versions().IsActive(core.Version5)
+	return (r.followerReads.isHot.Load() || r.store.config.AreAllShardsHot) &&
+		r.store.endpoint.Versions().IsActive(core.Version5)
 }
 
 func (s *Store) serveFollowerRead(ctx context.Context, received *routing.Request) (*routing.Response, error) {
@@ -67,9 +68,15 @@ func (s *Store) serveFollowerRead(ctx context.Context, received *routing.Request
 	}
 	registered := &r.machine.Handlers[operations[0].Code]
 	if !registered.AllowsFollowerReads {
-		return nil, fmt.Errorf("%w: no follower serves %s operation %d", core.ErrInvalid, r.machine.Kind, operations[0].Code)
+		return nil, fmt.Errorf(
+			"%w: no follower serves %s operation %d",
+			core.ErrInvalid,
+			r.machine.Kind,
+			operations[0].Code,
+		)
 	}
-	if current := r.view.Load(); current.isRecovering || current.needsSnapshot || !current.state.ServesKey(operations[0].Key) {
+	if current := r.view.Load(); current.isRecovering || current.needsSnapshot ||
+		!current.state.ServesKey(operations[0].Key) {
 		return reply, nil
 	}
 	round := r.joinReadIndexRound(operations[0].Key, len(operations))
@@ -122,7 +129,8 @@ func (r *replica) runReadIndexRounds() {
 		fsm.NewReadIndexQuery(r.machine.Kind).CallBatch(ctx, r.store.config.Router, calls)
 		cancel()
 		round.call = calls[0]
-		if index := &round.call.Response; round.call.Err == nil && index.Shard == r.id && !r.view.Load().state.HasReached(index) {
+		if index := &round.call.Response; round.call.Err == nil && index.Shard == r.id &&
+			!r.view.Load().state.HasReached(index) {
 			r.followerReads.awaited.Store(&index.Applied)
 			core.Notify(r.wake)
 		}
@@ -182,11 +190,17 @@ func (r *replica) waitForState(ctx context.Context, timeout time.Duration, isRea
 // waitUntilCommitApplied keeps the leader from answering with older rows than a follower has served.
 func (r *replica) waitUntilCommitApplied(ctx context.Context) bool {
 	commitIndex := r.followerReads.commitIndex.Load()
-	return r.waitForState(ctx, routing.AttemptTimeout, func(applied *fsm.State) bool { return applied.Applied.Index >= commitIndex })
+	return r.waitForState(
+		ctx,
+		routing.AttemptTimeout,
+		func(applied *fsm.State) bool { return applied.Applied.Index >= commitIndex },
+	)
 }
 
 // serveReadIndex sends the follower the entries that its read index covers, and counts its reads as load of the shard.
-func (r *replica) serveReadIndex(ctx context.Context, registered *fsm.Handler, operations []routing.Operation) []routing.Result {
+func (r *replica) serveReadIndex(
+	ctx context.Context, registered *fsm.Handler, operations []routing.Operation,
+) []routing.Result {
 	results := r.runQueries(ctx, registered, operations)
 	var request fsm.ReadIndexRequest
 	if codec.Decode(operations[0].Payload, &request) == nil { // Otherwise results has the error.

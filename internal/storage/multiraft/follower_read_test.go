@@ -44,8 +44,16 @@ func (c *testCluster) startHotShard() *Leader {
 
 // readFromFollower reports whether the replica of leader's shard on node has answered.
 func (c *testCluster) readFromFollower(leader *Leader, node core.NodeID, key shard.Key) (value counter, isAnswered bool) {
-	received, err := routing.FollowerReadMethod.Call(c.Context(), c.router.Endpoint(), node,
-		&routing.Request{Kind: shard.Namespace, Shard: leader.replica.id, Operations: []routing.Operation{encodeCounterQuery(key)}})
+	received, err := routing.FollowerReadMethod.Call(
+		c.Context(),
+		c.router.Endpoint(),
+		node,
+		&routing.Request{
+			Kind:       shard.Namespace,
+			Shard:      leader.replica.id,
+			Operations: []routing.Operation{encodeCounterQuery(key)},
+		},
+	)
 	if err != nil || len(received.Results) == 0 || received.Results[0].IsMisrouted {
 		return 0, false
 	}

@@ -106,7 +106,9 @@ func TestIdleLeaderRepeatsALostAppend(t *testing.T) {
 			time.AfterFunc(10*time.Millisecond, c.network.Heal)
 			// A router would wake the shard.
 			leader := c.stores[1].listReplicas()[0]
-			submitted := &submission{operations: []routing.Operation{{Code: 1, Key: "a", Payload: codec.Encode(&codec.Empty{})}}}
+			submitted := &submission{
+				operations: []routing.Operation{{Code: 1, Key: "a", Payload: codec.Encode(&codec.Empty{})}},
+			}
 			start := time.Now()
 			require.True(c, leader.runSubmission(c.Context(), submitted))
 			require.LessOrEqual(c, time.Since(start), 2*tickInterval)

@@ -176,7 +176,10 @@ func TestJointShardsMerge(t *testing.T) {
 				if node == 3 && !slices.Contains(jointKeys, "") { // It has left the shard that remains.
 					expectedCount = 0
 				}
-				c.waitUntil("every node has the expected shards", func() bool { return len(store.ListStatuses()) == expectedCount })
+				c.waitUntil(
+					"every node has the expected shards",
+					func() bool { return len(store.ListStatuses()) == expectedCount },
+				)
 			}
 			c.restartNodes()
 			isJoint := new(c.findLeader("z").GetStatus().Descriptor).IsJoint()

@@ -19,7 +19,9 @@ func (r *replica) startTasks() {
 	if r.leadership.cancelTasks != nil || r.state.Applied.Term != r.leadership.term {
 		return
 	}
-	ctx, cancel := context.WithCancel(routing.WithTaskOrigin(r.ctx, func() *shard.Descriptor { return &r.view.Load().state.Descriptor }))
+	ctx, cancel := context.WithCancel(
+		routing.WithTaskOrigin(r.ctx, func() *shard.Descriptor { return &r.view.Load().state.Descriptor }),
+	)
 	r.leadership.cancelTasks = cancel
 	tasks := slices.Concat([]Task{pruneResults, completeMerge}, r.machine.Tasks, r.store.config.Tasks)
 	for _, task := range tasks {

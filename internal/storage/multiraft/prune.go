@@ -28,8 +28,14 @@ func pruneResults(ctx context.Context, leader *Leader) {
 			isNeeded, err = leader.hasPrunableResults(prune)
 		}
 		if err == nil && isNeeded {
-			_, err = fsm.NewPruneCommand(kind).Call(routing.WithMaxDelay(ctx, leader.GetGatheringDelay()), store.config.Router,
-				fsm.Header{Key: leader.GetStatus().Descriptor.Start}, prune)
+			_, err = fsm.NewPruneCommand(
+				kind,
+			).Call(
+				routing.WithMaxDelay(ctx, leader.GetGatheringDelay()),
+				store.config.Router,
+				fsm.Header{Key: leader.GetStatus().Descriptor.Start},
+				prune,
+			)
 		}
 		leader.LogFailure(ctx, "prune results", err)
 	}

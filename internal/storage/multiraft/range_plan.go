@@ -40,7 +40,11 @@ func (s *Store) TakeInventory(ctx context.Context) (Inventory, error) {
 	}
 	for _, r := range s.listReplicas() {
 		current := &r.view.Load().state
-		addCopy(current.Descriptor, slices.MaxFunc([]shard.Position{logEnds[r], current.Applied}, shard.Position.Compare), false)
+		addCopy(
+			current.Descriptor,
+			slices.MaxFunc([]shard.Position{logEnds[r], current.Applied}, shard.Position.Compare),
+			false,
+		)
 	}
 	remnants, err := s.listRemnants()
 	for _, retained := range remnants {

@@ -16,7 +16,8 @@ import (
 // serveRequest runs operations on a local replica, and redirects those that it does not serve.
 func (s *Store) serveRequest(ctx context.Context, received *routing.Request) (*routing.Response, error) {
 	if replacement, isReplaced := s.findReplacement(received.Origin); isReplaced {
-		return &routing.Response{Descriptors: []shard.Descriptor{replacement}}, nil // The sender's replica then removes itself.
+		// The sender's replica then removes itself.
+		return &routing.Response{Descriptors: []shard.Descriptor{replacement}}, nil
 	}
 	reply := &routing.Response{}
 	if r := s.findReplica(received.Shard); r != nil {
@@ -62,7 +63,9 @@ func (s *Store) serveRequest(ctx context.Context, received *routing.Request) (*r
 
 // executeOperations returns no results if the replica does not lead, or stops leading first.
 // hasWitnesses means that the router confirms the leadership for a query.
-func (r *replica) executeOperations(ctx context.Context, received *routing.Request, hasWitnesses bool) ([]routing.Result, error) {
+func (r *replica) executeOperations(
+	ctx context.Context, received *routing.Request, hasWitnesses bool,
+) ([]routing.Result, error) {
 	operations := received.Operations
 	first := &operations[0]
 	r.recordLoad(operations)
@@ -117,7 +120,9 @@ func (r *replica) recordLoad(operations []routing.Operation) {
 	}
 }
 
-func (r *replica) runQueries(ctx context.Context, registered *fsm.Handler, operations []routing.Operation) []routing.Result {
+func (r *replica) runQueries(
+	ctx context.Context, registered *fsm.Handler, operations []routing.Operation,
+) []routing.Result {
 	results := make([]routing.Result, len(operations))
 	err := r.readRows(func(reader *fsm.Reader, current *fsm.State) {
 		for index, query := range operations {

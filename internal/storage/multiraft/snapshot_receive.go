@@ -176,7 +176,8 @@ func (t *snapshotTable) finishFile(db *pebble.DB, incoming *fsm.State, previous 
 	}
 	t.isClosed = true
 	failures = append(failures, reader.Err())
-	return errors.Join(append(failures, t.Set(fsm.MakeReplicaKey(fsm.StatePrefix, id), codec.Encode(incoming)), t.Close())...)
+	return errors.Join(
+		append(failures, t.Set(fsm.MakeReplicaKey(fsm.StatePrefix, id), codec.Encode(incoming)), t.Close())...)
 }
 
 // discardFile removes the file, unless Pebble has taken it. Open removes what a failure here leaves.

@@ -66,7 +66,12 @@ func (r *replica) sendSnapshot(to shard.Replica) (err error) {
 	source := r.store.config.DB.NewSnapshot()
 	defer func() { err = errors.Join(err, source.Close()) }()
 	header := &snapshotHeader{}
-	if exists, err := database.Get(source, fsm.MakeReplicaKey(fsm.StatePrefix, r.id), &header.State); !exists || err != nil {
+	if exists, err := database.Get(
+		source,
+		fsm.MakeReplicaKey(fsm.StatePrefix, r.id),
+		&header.State,
+	); !exists ||
+		err != nil {
 		return errors.Join(errors.New("replica has no readable state"), err)
 	}
 	header.State.Self, header.State.Truncated = to.ID, header.State.Applied

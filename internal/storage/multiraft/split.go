@@ -68,8 +68,15 @@ func (l *Leader) Split(ctx context.Context, key shard.Key) error {
 		split.RightCounters = machine.MeasureRows(reader, key)
 	})
 	if err == nil {
-		_, err = fsm.NewCommand[splitRequest, codec.Empty](machine.Kind, fsm.CodeSplit).Call(ctx, l.replica.store.config.Router,
-			fsm.Header{Key: key}, split)
+		_, err = fsm.NewCommand[splitRequest, codec.Empty](
+			machine.Kind,
+			fsm.CodeSplit,
+		).Call(
+			ctx,
+			l.replica.store.config.Router,
+			fsm.Header{Key: key},
+			split,
+		)
 	}
 	return err
 }

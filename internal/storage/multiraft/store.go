@@ -124,11 +124,20 @@ func Open(config Config) (*Store, error) {
 		config.IsProcessorSaturated = new(processorMeter).isSaturated
 	}
 	s := &Store{
-		config: config, endpoint: config.Router.Endpoint(), shards: config.Router.Map(), replicas: map[shard.ID]*replica{},
-		snapshotSlots: semaphore.NewWeighted(maxOutgoingSnapshots), rangeLock: semaphore.NewWeighted(1),
-		group:     core.NewGroup(),
-		activated: make(chan struct{}, 1), compactor: compactor{wake: make(chan struct{}, 1), spans: map[shard.ID]fsm.Span{}},
-		limiter: keyLimiter{semaphores: map[shard.Key]keySemaphore{}}, remnantAdded: make(chan struct{}, 1),
+		config:        config,
+		endpoint:      config.Router.Endpoint(),
+		shards:        config.Router.Map(),
+		replicas:      map[shard.ID]*replica{},
+		snapshotSlots: semaphore.NewWeighted(maxOutgoingSnapshots),
+		rangeLock:     semaphore.NewWeighted(1),
+		group:         core.NewGroup(),
+		activated: make(
+			chan struct{},
+			1,
+		),
+		compactor:    compactor{wake: make(chan struct{}, 1), spans: map[shard.ID]fsm.Span{}},
+		limiter:      keyLimiter{semaphores: map[shard.Key]keySemaphore{}},
+		remnantAdded: make(chan struct{}, 1),
 	}
 	s.deferred = deferredQueue{endpoint: s.endpoint, appends: map[core.NodeID][]deferredAppend{}}
 	s.writer = logWriter{store: s, wake: make(chan struct{}, 1)}

@@ -62,8 +62,13 @@ func TestDeposedLeaderServesNoStaleRead(t *testing.T) {
 		deposed := c.findLeader("a")
 		c.isolateNode(1)
 		require.True(c, deposed.GetStatus().IsLeader)
-		results, err := deposed.replica.executeOperations(c.Context(),
-			&routing.Request{Operations: []routing.Operation{counterQuery.EncodeCall(fsm.Header{Key: "a"}, &codec.Empty{}).Operation}}, false)
+		results, err := deposed.replica.executeOperations(
+			c.Context(),
+			&routing.Request{
+				Operations: []routing.Operation{counterQuery.EncodeCall(fsm.Header{Key: "a"}, &codec.Empty{}).Operation},
+			},
+			false,
+		)
 		require.NoError(c, err)
 		require.Empty(c, results)
 	})

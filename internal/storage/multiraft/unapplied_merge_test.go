@@ -66,7 +66,14 @@ func TestReplicaThatNeedsASnapshotCampaignsAfterACheckpoint(t *testing.T) {
 
 				c.incrementCounter("a", 100) // These entries exceed MaxLogBytes, so a checkpoint truncates the log.
 				if prunesBeforeMerge {
-					_, err := fsm.NewPruneCommand(shard.Namespace).Call(c.Context(), c.stores[1].config.Router, fsm.Header{}, &fsm.PruneRequest{})
+					_, err := fsm.NewPruneCommand(
+						shard.Namespace,
+					).Call(
+						c.Context(),
+						c.stores[1].config.Router,
+						fsm.Header{},
+						&fsm.PruneRequest{},
+					)
 					require.NoError(c, err)
 				}
 				require.NoError(c, c.findLeader("m").MergeLeft(c.Context()))
