@@ -1,6 +1,6 @@
 # Trees in audits, recovery and policies
 
-This is part of the [design of trees](tree-reclamation.md). The model covers none of it.
+This is part of the [design of trees](tree-reclamation.md). The model covers none of it, and the [plan](tree-plan.md) says which parts exist.
 
 ## Problem
 

@@ -1,8 +1,7 @@
 # The order in which to build trees
 
-Only `internal/core/tree` and the model are in the tree today. The commit "Add the server side of trees" puts the protocol of the [design](tree-reclamation.md) into the node,
-behind version 5, and into the simulation. The next commit, "Withdraw the server side of trees", removes it again: it has had no independent test and no rolling upgrade, and
-no API reaches it. **Revert that commit to continue.** This page describes the code between the two. Nothing under [What is left](#what-is-left) may be released without its invariants in the simulation.
+The protocol of the [design](tree-reclamation.md) is in the node, behind version 5, and runs in the simulation. No API or command reaches it, so no cluster
+can have a tree yet. Nothing under [What is left](#what-is-left) may be released without its invariants in the simulation.
 
 ## What exists
 

@@ -1,6 +1,6 @@
 # Keeping and freeing the files of a tree
 
-This is a design, checked by `model/trees.pml`. Only the [format](tree-format.md) is in the product. Other entries cover
+This protocol is checked by `model/trees.pml` and the simulation. No command uses it yet. Other entries cover
 [durability](tree-durability.md), [access](tree-access.md), [audits, recovery and policies](tree-operations.md), and the [order of work](tree-plan.md).
 
 ## Problem

@@ -570,8 +570,8 @@ func (z Failure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *File) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendString(o, string(z.Path))
 	o = msgp.AppendBytes(o, (z.Fingerprint)[:])
 	o = msgp.AppendInt64(o, z.Size)
@@ -590,6 +590,15 @@ func (z *File) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsFromTrash)
 	o = msgp.AppendInt64(o, int64(z.RankTime))
 	o = msgp.AppendBool(o, z.HasCreation)
+	if z.Tree == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Tree.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tree")
+			return
+		}
+	}
 	return
 }
 
@@ -738,6 +747,25 @@ func (z *File) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Tree = nil
+		} else {
+			if z.Tree == nil {
+				z.Tree = new(Tree)
+			}
+			bts, err = z.Tree.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tree")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -753,6 +781,11 @@ func (z *File) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *File) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(string(z.Path)) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + z.Attributes.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+	if z.Tree == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Tree.Msgsize()
+	}
 	return
 }
 
@@ -2030,5 +2063,80 @@ func (z *Timestamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Timestamp) Msgsize() (s int) {
 	s = msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Tree) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, string(z.Group))
+	o = msgp.AppendInt64(o, z.TotalSize)
+	o = msgp.AppendInt64(o, z.EntryCount)
+	o = msgp.AppendInt64(o, z.FileCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Tree) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = Path(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TotalSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TotalSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EntryCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EntryCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FileCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FileCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Tree) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.Group)) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-//msgp:vartuple File Attributes Precondition
+//msgp:vartuple File Tree Attributes Precondition
 
 // MaxAttributesSize limits a file's content type plus its metadata keys and values, in bytes.
 const MaxAttributesSize = 8192
@@ -61,9 +61,23 @@ type File struct {
 	RankTime Timestamp
 	// HasCreation means that Created holds although LastWrite is set. Version4 set that for a restore too.
 	HasCreation bool
+	// Tree is nil unless the path names a directory tree. Fingerprint and Size are then those of its root node.
+	Tree *Tree
 
 	// Clock is that of the shard whose stat or listing has returned the file, or else nil.
 	Clock *ShardClock `msg:"-"`
+}
+
+// Tree is what a link states about a directory tree. It requires Version5. See journal/tree-reclamation.md.
+type Tree struct {
+	// Group is the hidden key of the leases and child lists of the save. The next save of the path uses it too.
+	Group                            Path
+	TotalSize, EntryCount, FileCount int64
+}
+
+// HasSameContent compares the fingerprints. A tree differs from a file that has the bytes of its root node.
+func (f *File) HasSameContent(other *File) bool {
+	return f.Fingerprint == other.Fingerprint && (f.Tree == nil) == (other.Tree == nil)
 }
 
 // NeverCreated is the File.Created of a link that a restore has written at Version5.
@@ -103,6 +117,14 @@ func (f *File) GetLogicalSize() int64 {
 	if f.IsTemporary {
 		return 0
 	}
+	return f.GetTotalSize()
+}
+
+// GetTotalSize returns the size that usage and quotas count: Size, or that of all files of a tree.
+func (f *File) GetTotalSize() int64 {
+	if f.Tree != nil {
+		return f.Tree.TotalSize
+	}
 	return f.Size
 }
 
@@ -136,7 +158,7 @@ type Precondition struct {
 // The error does not describe the content, which the caller may not be permitted to read.
 func (p *Precondition) Check(current *File) error {
 	err := p.checkVersion(current)
-	if err == nil && p.MinSize > 0 && (current == nil || current.Size < p.MinSize) {
+	if err == nil && p.MinSize > 0 && (current == nil || current.GetTotalSize() < p.MinSize) {
 		return fmt.Errorf("%w: path no longer has a file of at least %d bytes", ErrConflict, p.MinSize)
 	}
 	return err

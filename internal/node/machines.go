@@ -13,11 +13,13 @@ import (
 // buildMachines returns the state machine of each kind of shard, with the work of its leaders.
 func (n *Node) buildMachines() []multiraft.HostedMachine {
 	namespaceMachine := namespace.NewMachine(namespace.MachineConfig{
-		GetIndexGeneration:  n.getIndexGeneration,
-		Members:             n.Mirror,
-		GetPolicies:         n.Mirror.GetVersionedPolicies,
-		DeliverAcquisitions: n.Maintenance.DeliverAcquisitions,
-		DeliverReleases:     n.Maintenance.DeliverReleases,
+		GetIndexGeneration:      n.getIndexGeneration,
+		Members:                 n.Mirror,
+		GetPolicies:             n.Mirror.GetVersionedPolicies,
+		DeliverAcquisitions:     n.Maintenance.DeliverAcquisitions,
+		DeliverReleases:         n.Maintenance.DeliverReleases,
+		DeliverTreeAcquisitions: n.Maintenance.DeliverTreeAcquisitions,
+		DeliverTreeReleases:     n.Maintenance.DeliverTreeReleases,
 	})
 	n.quotas.RegisterCollector(namespaceMachine.Machine)
 	return []multiraft.HostedMachine{

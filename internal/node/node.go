@@ -18,6 +18,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/background/health"
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
 	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
+	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
@@ -43,6 +44,7 @@ type Node struct {
 	Shards      *multiraft.Store
 	Blobs       *blob.Store
 	Volume      *volume.Volume
+	Trees       *trees.Coordinator
 	Fsck        *fsck.Checker
 	Maintenance *maintenance.Service
 	Repairer    *repair.Repairer
@@ -171,6 +173,9 @@ func (n *Node) openServices() (err error) {
 	n.quotas = quota.NewGuard(n.Router, n.Mirror.ListPolicies)
 	c.Volume.ListPolicies, c.Volume.Quotas, c.Volume.Logger = n.Mirror.ListPolicies, n.quotas, c.Logger
 	n.Volume = volume.New(c.Volume)
+	n.Trees = trees.New(trees.Config{
+		Router: n.Router, Volume: n.Volume, Watermark: n.watermark, IsReclaimSuspended: n.Control.IsReclaimSuspended,
+	})
 	n.Repairer = repair.New(repair.Config{
 		Router: n.Router, Content: contents, Members: n.Mirror, Logger: c.Logger, BlockSize: n.Blobs.BlockSize(),
 	})

@@ -80,7 +80,13 @@ func (c *Checker) RunAndRepair(ctx context.Context, verifyBytes bool) (*Report, 
 func (c *Checker) runAudit(ctx context.Context, a *audit) (*Report, error) {
 	a.Checker, a.report = c, &Report{Problems: map[string]Finding{}}
 	a.isAsked, a.isReachable = map[core.NodeID]bool{}, map[core.NodeID]bool{}
-	checks := []func(context.Context) error{a.checkNodes, a.checkReplicas, a.checkLinks, a.checkEntries, a.checkBacklog}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	finishTreeChecks := c.startTreeChecks(ctx)
+	checks := []func(context.Context) error{
+		a.checkNodes, a.checkReplicas, a.checkLinks, a.checkEntries, a.checkBacklog,
+		func(context.Context) error { return finishTreeChecks(a.report) },
+	}
 	for _, check := range checks {
 		if err := check(ctx); err != nil {
 			return nil, fmt.Errorf("fsck: %w", err)

@@ -1,8 +1,10 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -39,11 +41,17 @@ func (s *Service) ReconcileRefs(ctx context.Context) error {
 	if err := s.config.Watermark.WaitUntilAbove(ctx, s.epochs.Now()); err != nil {
 		return err
 	}
+	if err := s.verifyTrees(ctx); err != nil {
+		return err
+	}
 	if err := s.restoreRefs(ctx); err != nil {
 		return err
 	}
 	// This comes second, because restoreRefs may restore the ref of a link that is deleted meanwhile.
-	return s.releaseOrphanedRefs(ctx)
+	if err := s.releaseOrphanedRefs(ctx, s.index.ScanRefs(ctx, false)); err != nil {
+		return err
+	}
+	return s.releaseOrphanedRefs(ctx, s.index.ScanSubtreeRefs(ctx))
 }
 
 func (s *Service) restoreRefs(ctx context.Context) error {
@@ -52,7 +60,7 @@ func (s *Service) restoreRefs(ctx context.Context) error {
 			return err
 		}
 		missing, err := FindDanglingRefs(ctx, s.config.Router, ListLinkedRefs(links))
-		if err != nil {
+		if err := cmp.Or(err, refuseTreeRefs(missing)); err != nil {
 			return err
 		}
 		sizes := map[core.Fingerprint]int64{}
@@ -68,8 +76,8 @@ func (s *Service) restoreRefs(ctx context.Context) error {
 
 // releaseOrphanedRefs runs while reclamation is suspended, so a release removes no content yet. If a further
 // forced recovery revives a link, the next ReconcileRefs restores its ref.
-func (s *Service) releaseOrphanedRefs(ctx context.Context) error {
-	for refs, err := range s.index.ScanRefs(ctx, false) {
+func (s *Service) releaseOrphanedRefs(ctx context.Context, pages iter.Seq2[[]index.Ref, error]) error {
+	for refs, err := range pages {
 		if err != nil {
 			return err
 		}
@@ -85,13 +93,15 @@ func (s *Service) releaseOrphanedRefs(ctx context.Context) error {
 func ListLinkedRefs(links []fsm.Record[core.File]) (refs []index.Ref) {
 	for _, link := range links {
 		if file := &link.Value; file.Size > 0 {
-			refs = append(refs, index.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: core.Path(link.Key)})
+			refs = append(refs, index.Ref{
+				Fingerprint: file.Fingerprint, ID: file.Ref, Path: core.Path(link.Key), IsSubtree: file.Tree != nil,
+			})
 		}
 	}
 	return refs
 }
 
-// FindDanglingRefs returns those of refs that a link names, that the index lacks, and that no outbox will deliver.
+// FindDanglingRefs returns those of refs that the namespace names, that the index lacks, and that no outbox will deliver.
 func FindDanglingRefs(ctx context.Context, router *routing.Router, refs []index.Ref) ([]index.Ref, error) {
 	// An acquisition may be delivered during the first round. The second finds its ref.
 	for range 2 {
@@ -99,9 +109,14 @@ func FindDanglingRefs(ctx context.Context, router *routing.Router, refs []index.
 		if err != nil {
 			return nil, err
 		}
-		if refs, err = selectAcquiredRefs(ctx, router, missing); err != nil {
+		treeRefs, err := selectAcquiredTreeRefs(ctx, router, missing)
+		if err != nil {
 			return nil, err
 		}
+		if refs, err = selectAcquiredRefs(ctx, router, slices.DeleteFunc(missing, isTreeRef)); err != nil {
+			return nil, err
+		}
+		refs = append(refs, treeRefs...)
 	}
 	return refs, nil
 }

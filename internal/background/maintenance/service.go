@@ -115,6 +115,8 @@ func (s *Service) ListIndexTasks() []multiraft.Task {
 		s.runDeletions,
 		index.NewPendingRefTask(s.ResolveRefs),
 		index.NewReclaimTask(s.config.Watermark, s.config.Content.Pacers.Removals, s.getReclaimEpoch),
+		index.NewSubtreeReclaimTask(s.config.Watermark, s.config.Content.Pacers.Removals, s.getSubtreeReclaimEpoch),
+		multiraft.NewOutboxTask(index.Drops, s.deliverDrops),
 		s.measureReclaimableBytes,
 	}
 }

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,7 +77,7 @@ func (v *Volume) useContents(ctx context.Context, paths []core.Path, use func([]
 		pendingPaths := batching.Map(pending, func(current *contentUse) core.Path { return paths[current.position] })
 		for rank, outcome := range v.statPaths(ctx, pendingPaths, copyMemoryFactor) {
 			current := pending[rank]
-			if errs[current.position] = outcome.Err; outcome.Err == nil {
+			if errs[current.position] = cmp.Or(outcome.Err, refuseTree(&outcome.File)); errs[current.position] == nil {
 				current.file, current.err = outcome.File, nil
 				resolved = append(resolved, current)
 			}

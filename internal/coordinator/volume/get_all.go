@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -52,6 +53,7 @@ func (v *Volume) resolveReads(ctx context.Context, request *GetAllRequest) []*ba
 	reads := make([]*batchRead, len(request.Paths))
 	for position, outcome := range v.StatAll(ctx, request.Paths) {
 		read := &batchRead{ReadOutcome: ReadOutcome{File: outcome.File, Err: outcome.Err}, position: position}
+		read.Err = cmp.Or(read.Err, refuseTree(&read.File))
 		isSkipped := read.Err != nil || request.IsSkipped != nil && request.IsSkipped(position, read.File)
 		read.needsContent, reads[position] = !isSkipped && read.File.Size > 0, read
 	}

@@ -93,6 +93,8 @@ type save struct {
 	getMD5 func() core.MD5
 	// hasMissed means that a lookup has just missed. acceptsStaleMiss means that a miss needs no confirmation.
 	hasMissed, acceptsStaleMiss bool
+	// isMember means that a tree will name the content. The save then ends where it would link, with the evidence in link.
+	isMember bool
 	// maxVerificationWait is that of LinkRequest.
 	maxVerificationWait time.Duration
 
@@ -163,12 +165,15 @@ func (s *save) mayHaveGainedMargin(cached index.Entry) bool {
 
 // enterStep sets s.next to next, or to the step that must precede it.
 func (s *save) enterStep(next step) {
+	if next == stepLink && s.isMember {
+		next = linked
+	}
 	if next == stepSeal || next == stepLink {
 		if err := s.checkReserve(s.job.ctx, s.target, s.claim.Fingerprint); err != nil {
 			next = s.fail(err)
 		}
 	}
-	if (next == stepSeal || next == stepLink) && s.reservation == nil {
+	if (next == stepSeal || next == stepLink) && s.reservation == nil && !s.isMember {
 		if reservation, isReserved := s.config.Quotas.TryReserve(s.target.buildCharge(s.size)); isReserved {
 			s.reservation = &reservation
 		} else {

@@ -85,7 +85,7 @@ func (v *Volume) scheduleSaves(saves []*save) {
 		s.queuedAt = now
 		s.runningCallCount.Store(1)
 		addSave(s, s.next)
-		if s.next == stepCommit {
+		if s.next == stepCommit && !s.isMember {
 			s.runningCallCount.Add(1)
 			addSave(s, stepLink)
 		}

@@ -49,6 +49,12 @@ func NewBuilder(emit func(*Node) error) *Builder {
 	return &Builder{emit: emit, chunking: defaultChunking}
 }
 
+// SetFanout must precede Add. A node then ends after one in boundaryInterval paths once it has minFanout items, which must
+// be at least 4. The tree shares no nodes with those of the default values.
+func (b *Builder) SetFanout(minFanout int, boundaryInterval uint32) {
+	b.chunking = chunking{minFanout: minFanout, boundaryInterval: boundaryInterval}
+}
+
 // Add takes the entries in the order of ComparePaths, beginning with the root directory. It returns ErrInvalid or
 // ErrTooLarge for the first that a tree cannot have.
 func (b *Builder) Add(entry Entry) error {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -94,8 +95,7 @@ func (c *Client) RestoreRefs(ctx context.Context, refs []Ref, sizes map[core.Fin
 // ReleaseRefs removes refs that no link names or can come to name, and reports which are gone. It
 // ignores their Path, and their Epoch dates the release for package refsum.
 func (c *Client) ReleaseRefs(ctx context.Context, refs []Ref) (isReleased []bool) {
-	calls := listRefCalls[codec.Empty](refs)
-	releaseRefCommand.CallBatch(ctx, c.router, calls)
+	calls := callRefs(ctx, c.router, refs, releaseRefCommand.CallBatch, releaseSubtreeCommand.CallBatch)
 	for index := range calls {
 		isReleased = append(isReleased, calls[index].Err == nil)
 	}
@@ -104,8 +104,7 @@ func (c *Client) ReleaseRefs(ctx context.Context, refs []Ref) (isReleased []bool
 
 // FindMissingRefs returns those of refs that the index does not hold for their Path.
 func (c *Client) FindMissingRefs(ctx context.Context, refs []Ref) (missing []Ref, _ error) {
-	calls := listRefCalls[refValue](refs)
-	refQuery.CallBatch(ctx, c.router, calls)
+	calls := callRefs(ctx, c.router, refs, refQuery.CallBatch, subtreeRefQuery.CallBatch)
 	for index, ref := range refs {
 		if calls[index].Err != nil {
 			return nil, calls[index].Err
@@ -115,6 +114,18 @@ func (c *Client) FindMissingRefs(ctx context.Context, refs []Ref) (missing []Ref
 		}
 	}
 	return missing, nil
+}
+
+// callRefs makes one call for each of refs, with the operation of its kind.
+func callRefs[Response any](
+	ctx context.Context, router *routing.Router, refs []Ref,
+	callEntries, callSubtrees func(context.Context, *routing.Router, []fsm.Call[core.RefID, Response]),
+) []fsm.Call[core.RefID, Response] {
+	calls := listRefCalls[Response](refs)
+	batching.ProcessPartitions(calls, func(index int) bool { return refs[index].IsSubtree },
+		func(selected []fsm.Call[core.RefID, Response]) { callSubtrees(ctx, router, selected) },
+		func(selected []fsm.Call[core.RefID, Response]) { callEntries(ctx, router, selected) })
+	return calls
 }
 
 func listRefCalls[Response any](refs []Ref) []fsm.Call[core.RefID, Response] {

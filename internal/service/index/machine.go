@@ -8,6 +8,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/service/refsum"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
@@ -82,7 +83,8 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	) (outagePage, error) {
 		return evaluateOutagePage(reader, config.GetTopology(), key, outage), nil
 	})
-	RefScanner.Handle(machine, scanRefs)
+	handleSubtrees(machine)
+	RefScanner.Handle(machine, refsum.MergeSources(scanRefs, scanSubtreeRefs))
 	BlobResolver.Handle(machine, func(reader *fsm.Reader, key shard.Key, id [16]byte) bool {
 		entry, _ := getEntry(reader, key)
 		return slices.ContainsFunc(entry.ListLocations(), func(location core.Location) bool {

@@ -84,11 +84,24 @@ func confirmLeader(ctx context.Context, router *routing.Router, key shard.Key) b
 
 // NewReclaimTask returns a task that removes the entries whose last ref was released below getDueEpoch.
 func NewReclaimTask(tracker *watermark.Tracker, pacer *pacing.Pacer, getDueEpoch func() core.Epoch) multiraft.Task {
+	return newReclaimTask(unreferencedTable, reclaimCommand, tracker, pacer, getDueEpoch)
+}
+
+// NewSubtreeReclaimTask is NewReclaimTask for subtrees.
+func NewSubtreeReclaimTask(tracker *watermark.Tracker, pacer *pacing.Pacer, getDueEpoch func() core.Epoch) multiraft.Task {
+	return newReclaimTask(unreferencedSubtreeTable, reclaimSubtreeCommand, tracker, pacer, getDueEpoch)
+}
+
+// newReclaimTask sends command for the rows of table, which is partitioned by release epoch.
+func newReclaimTask(
+	table fsm.Table, command fsm.Command[codec.Empty, codec.Empty],
+	tracker *watermark.Tracker, pacer *pacing.Pacer, getDueEpoch func() core.Epoch,
+) multiraft.Task {
 	type reclaimCall = fsm.Call[codec.Empty, codec.Empty]
 	return func(ctx context.Context, leader *multiraft.Leader) {
 		var dueEpoch core.Epoch
 		multiraft.Queue[reclaimCall]{
-			Table: unreferencedTable,
+			Table: table,
 			GetDueBound: func(ctx context.Context) uint64 {
 				previous := dueEpoch
 				if dueEpoch = tracker.GetDueEpoch(); dueEpoch != previous {
@@ -109,7 +122,7 @@ func NewReclaimTask(tracker *watermark.Tracker, pacer *pacing.Pacer, getDueEpoch
 					if !confirmLeader(ctx, leader.Router(), chunk[0].Key) || lastEpoch >= getDueEpoch() {
 						return
 					}
-					reclaimCommand.CallBatch(ctx, leader.Router(), chunk)
+					command.CallBatch(ctx, leader.Router(), chunk)
 				}
 			},
 		}.Run(ctx, leader)

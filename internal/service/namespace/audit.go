@@ -113,8 +113,12 @@ func serveResolveRef(ctx context.Context, reader *fsm.Reader, key shard.Key, ref
 	return serveFindTrashed(ctx, reader, key, ref)
 }
 
-// hasRef reports whether a link of key names ref.
+// hasRef reports whether a link, a hold or a child list of key names ref.
 func hasRef(reader *fsm.Reader, key shard.Key, ref [16]byte) bool {
+	if IsGroup(core.Path(key)) {
+		_, exists := findGroupRef(reader, key, ref)
+		return exists
+	}
 	current := getLink(reader, key)
 	return current != nil && current.Ref == ref || reader.Has(makeTrashRow(key, ref))
 }

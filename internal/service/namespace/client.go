@@ -82,7 +82,7 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 		file := core.File{
 			Path: core.Path(call.Key), Attributes: links[index].File.Attributes, IsTemporary: sent.IsTemporary,
 			Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size,
-			Modified: linked.Modified, MD5: linked.MD5,
+			Modified: linked.Modified, MD5: linked.MD5, Tree: linked.Tree,
 		}
 		file.Attributes.Expires = cmp.Or(linked.Expires, file.Attributes.Expires)
 		if linked.KeptAttributes != nil {

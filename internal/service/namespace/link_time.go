@@ -50,7 +50,7 @@ func setModified(tx *fsm.Transaction, file *core.File) {
 // isRestoreOfCurrent reports whether file restores the user's file current, and so changes nothing that a client sees.
 func isRestoreOfCurrent(tx *fsm.Transaction, current, file *core.File) bool {
 	return tx.Version() >= core.Version5 && !current.Path.IsHidden() && file.Created != 0 && !file.IsFromTrash &&
-		file.Modified == current.Modified && file.Fingerprint == current.Fingerprint &&
+		file.Modified == current.Modified && file.HasSameContent(current) &&
 		file.Attributes.Expires == current.Attributes.Expires &&
 		file.Attributes.ContentType == current.Attributes.ContentType &&
 		maps.Equal(file.Attributes.Metadata, current.Attributes.Metadata)

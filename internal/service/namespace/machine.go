@@ -6,6 +6,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/service/refsum"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -13,10 +14,12 @@ import (
 
 // MachineConfig holds the dependencies of the namespace's leaders.
 type MachineConfig struct {
-	Members             core.Membership
-	GetPolicies         PolicySource
-	DeliverAcquisitions multiraft.Delivery[Acquisition]
-	DeliverReleases     multiraft.Delivery[Release]
+	Members                 core.Membership
+	GetPolicies             PolicySource
+	DeliverAcquisitions     multiraft.Delivery[Acquisition]
+	DeliverReleases         multiraft.Delivery[Release]
+	DeliverTreeAcquisitions multiraft.Delivery[TreeAcquisition]
+	DeliverTreeReleases     multiraft.Delivery[TreeRelease]
 	// GetIndexGeneration returns the newest known generation of the index shard of a content.
 	GetIndexGeneration func(core.Fingerprint) uint64
 }
@@ -27,7 +30,9 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	tasks := []multiraft.Task{
 		multiraft.NewOutboxTask(Acquisitions, config.DeliverAcquisitions),
 		multiraft.NewOutboxTask(Releases.SelectRows(isAcquired), config.DeliverReleases),
-		collector.runRounds, expireLinks, markTemporaryLinks,
+		multiraft.NewOutboxTask(TreeAcquisitions, config.DeliverTreeAcquisitions),
+		multiraft.NewOutboxTask(TreeReleases.SelectRows(isTreeRefAcquired), config.DeliverTreeReleases),
+		collector.runRounds, expireLinks, expireLeases, markTemporaryLinks,
 		config.GetPolicies.followProtections, purgeExpired, usage.maintainIndex,
 	}
 	machine := &fsm.Machine{
@@ -35,7 +40,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 		RetainedTables: []fsm.Table{trashTable},
 		RowTypes: fsm.RowTypes{
 			linkTable: &core.File{}, acquisitionTable: &Acquisition{}, trashTable: &TrashedFile{},
-			fsm.SettingTable: &shardSetting{},
+			fsm.SettingTable: &shardSetting{}, listTable: &ChildList{},
 		},
 		Measure: func(reader *fsm.Reader, key shard.Key, value []byte) shard.Counters {
 			return measureLink(new(decodeLink(reader, key, value)))
@@ -57,7 +62,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	checkUnlinkQuery.Handle(machine, serveCheckUnlink)
 	listQuery.Handle(machine, serveList)
 	RefResolver.Handle(machine, hasRef)
-	RefScanner.Handle(machine, scanRefs)
+	RefScanner.Handle(machine, refsum.MergeSources(scanRefs, refsum.MergeSources(scanListRefs, scanHoldRefs)))
 	resolveRefQuery.Handle(machine, serveResolveRef)
 
 	protectCommand.Handle(machine, applyProtect)
@@ -75,6 +80,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	creationQuery.Handle(machine, usage.serveCreations)
 	timesQuery.Handle(machine, usage.serveTimes)
 	agedQuery.Handle(machine, usage.serveAged)
+	handleTrees(machine)
 	return multiraft.HostedMachine{Machine: machine, Tasks: tasks}
 }
 
@@ -90,7 +96,14 @@ func serveStat(_ context.Context, reader *fsm.Reader, key shard.Key, _ *codec.Em
 	if current == nil {
 		return Resolution{}, newNotFoundError(key)
 	}
-	return Resolution{File: *current, Acquisition: Acquisitions.Get(reader, key, current.Ref)}, nil
+	return newResolution(reader, key, current), nil
+}
+
+func newResolution(reader *fsm.Reader, key shard.Key, file *core.File) Resolution {
+	if file.Tree != nil {
+		return Resolution{File: *file, TreeEpoch: reader.LoggedEpoch()}
+	}
+	return Resolution{File: *file, Acquisition: Acquisitions.Get(reader, key, file.Ref)}
 }
 
 func serveBoundedStat(

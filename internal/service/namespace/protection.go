@@ -136,13 +136,13 @@ func isIdentical(tx *fsm.Transaction, a, b *core.File) bool {
 	if a.Path.IsTag() && a.Size == 0 && b.Size == 0 { // Its other metadata, new in format 4, holds only times.
 		return a.Attributes.Metadata[core.DigestKey] == b.Attributes.Metadata[core.DigestKey]
 	}
-	return a.Fingerprint == b.Fingerprint && a.Attributes.IsEquivalent(&b.Attributes)
+	return a.HasSameContent(b) && a.Attributes.IsEquivalent(&b.Attributes)
 }
 
 // isRewrite reports whether next is the tag or manifest that current is. The registry writes those again to
 // fence their deletes, which no policy prevents. A tag is empty, and its metadata names the manifest.
 func isRewrite(tx *fsm.Transaction, current, next *core.File) bool {
-	hasSameContent := current.Size > 0 && current.Fingerprint == next.Fingerprint
+	hasSameContent := current.Size > 0 && current.HasSameContent(next)
 	return current.Path.IsHidden() && (hasSameContent || isIdentical(tx, current, next))
 }
 

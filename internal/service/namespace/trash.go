@@ -156,7 +156,7 @@ func serveFindTrashed(_ context.Context, reader *fsm.Reader, key shard.Key, ref 
 	if !reader.Get(makeTrashRow(key, *ref), &trashed) {
 		return Resolution{}, fmt.Errorf("%w: %q is not in the trash", core.ErrNotFound, core.Path(key).GetDisplayName())
 	}
-	return Resolution{File: trashed.File, Acquisition: Acquisitions.Get(reader, key, *ref)}, nil
+	return newResolution(reader, key, &trashed.File), nil
 }
 
 func findLastTrashed(reader *fsm.Reader, key shard.Key) core.RefID {

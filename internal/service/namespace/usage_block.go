@@ -45,7 +45,7 @@ func summarizeLink(file *core.File) summary {
 	switch _, _, isInRepository := file.Path.SplitRepository(); {
 	case core.IsDirectoryMarker(file.Path, file.Size):
 	case !file.Path.IsHidden():
-		link.Usage = Usage{FileCount: 1, LogicalBytes: file.Size}
+		link.Usage = Usage{FileCount: 1, LogicalBytes: file.GetTotalSize()}
 	case HasUploadMark(file):
 		link.UploadBytes = file.Size
 	case isInRepository && !isTemporary(file.Path, &file.Attributes):

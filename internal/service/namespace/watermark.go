@@ -45,6 +45,11 @@ func serveReport(_ context.Context, reader *fsm.Reader, _ shard.Key, _ *codec.Em
 		reader.Decode(value, &acquisition)
 		report.Watermark = min(report.Watermark, acquisition.Epoch)
 	}
+	var treeAcquisition TreeAcquisition
+	for _, value := range reader.Scan(fsm.Row{Table: treeAcquisitionTable}) {
+		reader.Decode(value, &treeAcquisition)
+		report.Watermark = min(report.Watermark, treeAcquisition.Epoch)
+	}
 	return report, nil
 }
 

@@ -196,7 +196,7 @@ func (g *Guard) measureReplaced(ctx context.Context, charge Charge) (replacement
 		return replaced, err
 	}
 	if replaced.size = 0; namespace.HasUploadMark(&file) {
-		replaced.size = file.Size
+		replaced.size = file.GetTotalSize()
 	}
 	owner, err := g.findFile(ctx, charge.UploadOwner)
 	replaced.ownerSize = owner.Size

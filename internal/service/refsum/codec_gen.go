@@ -70,8 +70,8 @@ func (z *Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ref) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Fingerprint.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fingerprint")
@@ -92,6 +92,7 @@ func (z *Ref) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsSubtree)
 	return
 }
 
@@ -136,6 +137,14 @@ func (z *Ref) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSubtree, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSubtree")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -150,7 +159,7 @@ func (z *Ref) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ref) Msgsize() (s int) {
-	s = 1 + z.Fingerprint.Msgsize() + z.ID.Msgsize() + z.Path.Msgsize() + z.Epoch.Msgsize()
+	s = 1 + z.Fingerprint.Msgsize() + z.ID.Msgsize() + z.Path.Msgsize() + z.Epoch.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -9,6 +9,7 @@
 package refsum
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"iter"
@@ -42,6 +43,7 @@ type Ref struct {
 	ID          core.RefID
 	Path        core.Path
 	Epoch       core.Epoch
+	IsSubtree   bool
 }
 
 func (r Ref) computeHash() uint64 {
@@ -50,6 +52,9 @@ func (r Ref) computeHash() uint64 {
 	_, _ = digest.Write(r.Fingerprint[:]) // A Digest never fails.
 	_, _ = digest.Write(r.ID[:])
 	_, _ = digest.WriteString(string(r.Path))
+	if r.IsSubtree {
+		_, _ = digest.Write([]byte{0}) // No path contains that byte.
+	}
 	return digest.Sum64()
 }
 
@@ -77,6 +82,34 @@ type Position struct {
 
 // Source yields the refs of a shard from first onward, in the order of their positions.
 type Source func(reader *fsm.Reader, first Position) iter.Seq2[Position, Ref]
+
+// MergeSources returns the Source of the refs of both. It is fastest if sparse has fewer of them.
+func MergeSources(dense, sparse Source) Source {
+	return func(reader *fsm.Reader, first Position) iter.Seq2[Position, Ref] {
+		return func(yield func(Position, Ref) bool) {
+			pullNext, stop := iter.Pull2(sparse(reader, first))
+			defer stop()
+			next, nextRef, hasNext := pullNext()
+			for position, ref := range dense(reader, first) {
+				for ; hasNext && next.isBefore(position); next, nextRef, hasNext = pullNext() {
+					if !yield(next, nextRef) {
+						return
+					}
+				}
+				if !yield(position, ref) {
+					return
+				}
+			}
+			for hasNext && yield(next, nextRef) {
+				next, nextRef, hasNext = pullNext()
+			}
+		}
+	}
+}
+
+func (p Position) isBefore(other Position) bool {
+	return p.Key < other.Key || p.Key == other.Key && bytes.Compare(p.ID[:], other.ID[:]) < 0
+}
 
 // Selection has one bit for each bucket.
 type Selection []byte

@@ -146,6 +146,9 @@ func (s *simulation) checkEverythingIsReclaimed() {
 				return fmt.Errorf("%s still has %v", i.name, paths)
 			}
 		}
+		if err := s.callAnyNode(checkNoTreeRows); err != nil {
+			return err
+		}
 		return s.runFsck()
 	})
 }

@@ -34,6 +34,10 @@ func (s *simulation) createTrash(ctx context.Context, n *node.Node) error {
 	if s.trashAge == 0 {
 		return nil
 	}
+	const maxTreeTrashAge = 3 * time.Second // Trees are then reclaimed during the faults.
+	if err := protectPrefix(ctx, n, core.Policy{Prefix: treePrefix, TrashAge: min(s.trashAge, maxTreeTrashAge)}); err != nil {
+		return err
+	}
 	return protectPrefix(ctx, n, core.Policy{Prefix: trashPrefix, TrashAge: s.trashAge})
 }
 
@@ -70,7 +74,7 @@ func hasLostRef(ctx context.Context, n *node.Node, trashed core.File) bool {
 		current, err := namespace.NewClient(n.Router).FindTrashed(ctx, trashed.Path, trashed.Ref)
 		return err == nil && current.Acquisition == nil
 	}
-	if trashed.Size == 0 || !isAcquired() {
+	if trashed.Size == 0 || trashed.Tree != nil || !isAcquired() {
 		return false
 	}
 	ref := index.Ref{Fingerprint: trashed.Fingerprint, ID: trashed.Ref, Path: trashed.Path}
@@ -141,7 +145,7 @@ func checkPrefixes(ctx context.Context, n *node.Node) error {
 	measured, measureErr := namespace.NewClient(n.Router).MeasureUsage(ctx, "")
 	listed := namespace.Usage{TrashBytes: measured.TrashBytes} // the trash expires during the check
 	for _, file := range listing.Files {
-		listed.Add(namespace.Usage{FileCount: 1, LogicalBytes: file.Size})
+		listed.Add(namespace.Usage{FileCount: 1, LogicalBytes: file.GetLogicalSize()})
 	}
 	if err := errors.Join(listErr, measureErr); err != nil || measured != listed {
 		return errors.Join(err, fmt.Errorf("the usage is %+v, and the listing has %+v", measured, listed))

@@ -39,6 +39,8 @@ type scenario struct {
 	// trashAge is zero in the seeds without policies.
 	trashAge     time.Duration
 	hasRetention bool
+	// hasForcedRecovery means that a round destroys a quorum.
+	hasForcedRecovery bool
 	// contents are those that the clients save. allContents also has those of stalled saves.
 	contents    [][]byte
 	allContents map[core.Fingerprint][]byte
@@ -77,10 +79,12 @@ func drawScenario() *scenario {
 	switch {
 	case drawBool(0.06):
 		s.rounds[rand.IntN(len(s.rounds))] = (*simulation).destroyQuorum
+		s.hasForcedRecovery = true
 	case drawBool(0.02):
 		s.rounds[0], s.tunables.DeadTimeout = (*simulation).killNodeBesidePausingLeader, 15*time.Second
 	case drawBool(0.065):
 		s.rounds[0] = (*simulation).loseHostsAfterResizes
+		s.hasForcedRecovery = true
 	}
 	if s.initialHostCount > balance.SmallClusterVoters && drawBool(0.2) {
 		s.rounds = append(s.rounds, (*simulation).flapPartitions)

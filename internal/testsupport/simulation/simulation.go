@@ -34,6 +34,7 @@ type simulation struct {
 	*scenario
 	round
 	upgradeProgress
+	treeWorkload
 	network   *rpctest.Network
 	instances []*instance
 	rootToken auth.Token
@@ -94,6 +95,7 @@ func Run(seed uint64, logLevel slog.Level) {
 			logger:    slog.New(logHandler{slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: logLevel})}),
 		}
 		s.drawInitialVersion()
+		s.drawTreeWorkload()
 		s.createCluster()
 		for _, disturb := range s.rounds {
 			s.runRound(disturb)
@@ -162,6 +164,7 @@ func (s *simulation) runRound(disturb disturbance) {
 		activities.Go(func() { s.runClient(ctx) })
 	}
 	activities.Go(func() { s.runPolicyClient(ctx) })
+	activities.Go(func() { s.runTreeClients(ctx) })
 	activities.Go(func() { retained.runRequests(ctx) })
 	activities.Go(func() { s.monitorInvariants(ctx) })
 	activities.Go(func() { s.finalizeDuringRound(ctx) })
@@ -172,6 +175,7 @@ func (s *simulation) runRound(disturb disturbance) {
 	s.waitForConvergence()
 	s.completeFinalization()
 	s.readAllPaths()
+	s.checkAllTrees()
 	retained.checkDeletes()
 	retained.checkDeletes()
 	if s.mayHaveLostData {
@@ -188,7 +192,8 @@ func (s *simulation) readAllPaths() {
 
 func (s *simulation) checkHistory() {
 	operations := slices.DeleteFunc(s.recorder.ListOperations(), func(operation history.Operation) bool {
-		return !slices.Contains(s.paths, core.Path(operation.Path))
+		path := core.Path(operation.Path)
+		return !slices.Contains(s.paths, path) && !slices.Contains(s.treePaths, path)
 	})
 	if err := history.CheckLinearizability(operations); err != nil {
 		s.reportViolation("%v", err)

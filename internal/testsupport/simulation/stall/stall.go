@@ -27,7 +27,12 @@ func listCountdowns(ctx context.Context) []*countdown {
 
 // NewContext makes the request of ctx wait at a random step until released is closed.
 func NewContext(ctx context.Context, released <-chan struct{}) context.Context {
-	return context.WithValue(ctx, contextKey{}, []*countdown{{rand.IntN(maxStepsBeforeStall), released}})
+	return NewContextWithin(ctx, released, maxStepsBeforeStall)
+}
+
+// NewContextWithin is NewContext for a request that has about stepCount steps.
+func NewContextWithin(ctx context.Context, released <-chan struct{}, stepCount int) context.Context {
+	return context.WithValue(ctx, contextKey{}, []*countdown{{rand.IntN(stepCount), released}})
 }
 
 // JoinContext makes the steps of shared, the context of a call for several requests, count as steps of request.

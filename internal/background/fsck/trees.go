@@ -1,0 +1,133 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wutong-build/dedupvol/internal/background/maintenance"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
+	"github.com/wutong-build/dedupvol/internal/service/fence"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+)
+
+// startTreeChecks follows the pointers between holds, child lists, subtrees and their refs, and returns the function that
+// adds the findings to report. Each scan calls all shards in turn, so they run concurrently, and beside the other checks.
+func (c *Checker) startTreeChecks(ctx context.Context) (finish func(report *Report) error) {
+	router := c.config.Router
+	checks := []func(*audit) error{
+		func(a *audit) error { return visitPages(ctx, a.namespace.ScanHolds(ctx), a.checkHolds) },
+		func(a *audit) error { return visitPages(ctx, a.namespace.ScanLists(ctx), a.checkLists) },
+		func(a *audit) error { return visitPages(ctx, a.index.ScanSubtrees(ctx), a.checkSubtrees) },
+		func(a *audit) error { return a.checkSubtreeRefs(ctx) },
+		func(a *audit) error {
+			return recordOutboxRows(a, namespace.TreeAcquisitions.ScanShards(ctx, router), "acquisition of a tree")
+		},
+		func(a *audit) error {
+			return recordOutboxRows(a, namespace.TreeReleases.ScanShards(ctx, router), "release of a tree")
+		},
+		func(a *audit) error {
+			return recordOutboxRows(a, index.Drops.ScanShards(ctx, router), "drop of a child list")
+		},
+	}
+	var running errgroup.Group
+	partialReports := batching.Map(checks, func(check func(*audit) error) *Report {
+		partial := &audit{Checker: c, report: &Report{Problems: map[string]Finding{}}}
+		running.Go(func() error { return check(partial) })
+		return partial.report
+	})
+	return func(report *Report) error {
+		err := running.Wait()
+		for _, partial := range partialReports {
+			report.RefCount += partial.RefCount
+			for problem, finding := range partial.Problems {
+				report.addFinding(problem, finding)
+			}
+		}
+		return err
+	}
+}
+
+func visitPages[Page any](ctx context.Context, pages iter.Seq2[Page, error], visit func(context.Context, Page) error) error {
+	for page, err := range pages {
+		if err == nil {
+			err = visit(ctx, page)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func recordOutboxRows[Payload any](a *audit, pages iter.Seq2[[]fsm.Record[Payload], error], description string) error {
+	for rows, err := range pages {
+		if err != nil {
+			return err
+		}
+		a.report.recordProblem(OutboxRows, int64(len(rows)), "%s, ID %x", description, rows[0].ID)
+	}
+	return nil
+}
+
+func (a *audit) checkHolds(ctx context.Context, holds []fsm.Record[namespace.Hold]) error {
+	return a.checkGroupRefs(ctx, maintenance.ListHeldRefs(holds))
+}
+
+func (a *audit) checkGroupRefs(ctx context.Context, refs []index.Ref) error {
+	dangling, err := maintenance.FindDanglingRefs(ctx, a.config.Router, refs)
+	for _, ref := range dangling {
+		a.report.recordProblem(DanglingLinks, 1, "group %q, SHA-256 %s", ref.Path, ref.Fingerprint)
+	}
+	return err
+}
+
+// checkLists requires the refs of each list, and that it is dropped or registered.
+func (a *audit) checkLists(ctx context.Context, lists []fsm.Record[namespace.ChildList]) error {
+	live := slices.DeleteFunc(slices.Clone(lists), func(list fsm.Record[namespace.ChildList]) bool { return list.Value.IsDropped })
+	nodes := batching.Map(live, func(list fsm.Record[namespace.ChildList]) core.Fingerprint { return list.Value.Node })
+	for position, answer := range a.index.LookupSubtrees(ctx, nodes) {
+		if answer.Err != nil && !errors.Is(answer.Err, core.ErrContentMissing) {
+			return answer.Err
+		}
+		if answer.Subtree.List != live[position].ID {
+			a.report.recordProblem(OrphanedRefs, 1, "child list %x of node %s is not registered",
+				live[position].ID, nodes[position])
+		}
+	}
+	return a.checkGroupRefs(ctx, maintenance.ListChildRefs(lists))
+}
+
+// checkSubtrees requires that each subtree has refs, and a list that is not dropped.
+func (a *audit) checkSubtrees(ctx context.Context, subtrees []fsm.Record[index.Subtree]) error {
+	for _, record := range subtrees {
+		if node := index.DecodeKey(record.Key); record.Value.RefCount == 0 {
+			a.report.recordProblem(AwaitingReclaims, 1, "subtree %s", node)
+		} else if record.Value.List == (core.RefID{}) {
+			a.report.recordProblem(OutboxRows, 1, "subtree %s awaits its child list", node)
+		}
+	}
+	lost, err := maintenance.FindLostLists(ctx, a.config.Router, subtrees)
+	for _, node := range lost {
+		a.report.recordProblem(DanglingLinks, 1, "subtree %s has lost its child list", node)
+	}
+	return err
+}
+
+// checkSubtreeRefs requires that the namespace names each ref of a subtree.
+func (a *audit) checkSubtreeRefs(ctx context.Context) error {
+	return visitPages(ctx, a.index.ScanSubtreeRefs(ctx), func(ctx context.Context, refs []index.Ref) error {
+		a.report.RefCount += int64(len(refs))
+		orphaned, err := a.selectRefs(ctx, refs, fence.Absent)
+		for _, ref := range orphaned {
+			a.report.recordProblem(OrphanedRefs, 1, "ref %s of subtree %s for path %q", ref.ID, ref.Fingerprint, ref.Path)
+		}
+		return err
+	})
+}

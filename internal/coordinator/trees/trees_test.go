@@ -1,0 +1,239 @@
+package trees_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/tree"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+const testEpochInterval = time.Second
+
+// fixture is a cluster, and the files that a client can supply.
+type fixture struct {
+	*nodetest.Cluster
+	t           *testing.T
+	node        *node.Node
+	files       map[core.Fingerprint][]byte
+	openedCount int
+}
+
+func runFixture(t *testing.T, test func(*testing.T, *fixture), options ...nodetest.Option) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3, append(options, func(config *node.Config) { config.EpochInterval = testEpochInterval })...)
+		test(t, &fixture{Cluster: cluster, t: t, node: cluster.Nodes[0], files: map[core.Fingerprint][]byte{}})
+	})
+}
+
+func (f *fixture) openFile(fingerprint core.Fingerprint) (io.ReadCloser, error) {
+	f.openedCount++
+	return io.NopCloser(bytes.NewReader(f.files[fingerprint])), nil
+}
+
+// buildTree returns three levels over 20 files, of which the last has lastContent. Each size is too high by sizeError.
+func (f *fixture) buildTree(lastContent string, sizeError int64) (nodes []*tree.Node) {
+	const fileCount = 20
+	builder := tree.NewBuilder(func(built *tree.Node) error {
+		nodes = append(nodes, built)
+		return nil
+	})
+	builder.SetFanout(4, 1)
+	require.NoError(f.t, builder.Add(tree.Entry{Type: tree.Directory}))
+	for position := range fileCount {
+		path := fmt.Sprintf("%02d", position)
+		data := []byte("file " + path)
+		if position == fileCount-1 {
+			data = []byte(lastContent)
+		}
+		f.files[sha256.Sum256(data)] = data
+		entry := tree.Entry{Path: path, Type: tree.File, Size: int64(len(data)) + sizeError, Fingerprint: sha256.Sum256(data)}
+		require.NoError(f.t, builder.Add(entry))
+	}
+	root, err := builder.Finish(nil)
+	require.NoError(f.t, err)
+	require.Equal(f.t, 2, root.Level)
+	return nodes
+}
+
+func (f *fixture) saveTree(path core.Path, nodes []*tree.Node) (core.File, error) {
+	return f.node.Trees.Save(f.t.Context(), volume.Target{Path: path}, path, nodes, f.openFile)
+}
+
+func (f *fixture) mustSaveTree(path core.Path, lastContent string) core.File {
+	file, err := f.saveTree(path, f.buildTree(lastContent, 0))
+	require.NoError(f.t, err)
+	return file
+}
+
+func (f *fixture) deletePath(path core.Path) {
+	require.NoError(f.t, f.node.Volume.Delete(f.t.Context(), volume.DeleteRequest{Path: path}))
+}
+
+func (f *fixture) readLastFile(lease *trees.Lease) string {
+	reader, err := lease.OpenFile(f.t.Context(), "19")
+	require.NoError(f.t, err)
+	defer reader.Close()
+	data, err := io.ReadAll(reader)
+	require.NoError(f.t, err)
+	return string(data)
+}
+
+// waitForEntries waits until fsck has no finding, and the index has expectedCount contents.
+func (f *fixture) waitForEntries(expectedCount int64) {
+	f.t.Helper()
+	f.WaitUntil(func() error {
+		report, err := f.node.Fsck.Run(f.t.Context(), false)
+		if err == nil && (!report.Converged || report.EntryCount != expectedCount) {
+			return fmt.Errorf("%d entries, problems %v", report.EntryCount, report.Problems)
+		}
+		return err
+	})
+}
+
+// treeEntryCount counts the 20 files and the 9 nodes of buildTree.
+const treeEntryCount = 29
+
+func TestOverwriteUploadsAndKeepsOnlyWhatHasChanged(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		first := f.mustSaveTree("a", "first")
+		require.Equal(t, 20, f.openedCount)
+		require.EqualValues(t, 19*len("file 00")+len("first"), first.GetLogicalSize())
+		f.waitForEntries(treeEntryCount)
+		f.mustSaveTree("a", "first")
+		require.Equal(t, 20, f.openedCount)
+		second := f.mustSaveTree("a", "second")
+		require.Equal(t, 21, f.openedCount)
+		require.Equal(t, first.Tree.Group, second.Tree.Group)
+		f.waitForEntries(treeEntryCount)
+		lease, err := f.Nodes[1].Trees.OpenTree(t.Context(), "a")
+		require.NoError(t, err)
+		require.Equal(t, "second", f.readLastFile(lease))
+	})
+}
+
+func TestCopyOutlivesItsSource(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.mustSaveTree("a", "first")
+		time.Sleep(30 * testEpochInterval) // The logged epoch of the idle shard is no longer recent.
+		_, err := f.node.Trees.Copy(t.Context(), "a", func(core.File) (volume.Target, error) {
+			return volume.Target{Path: "b"}, nil
+		})
+		require.NoError(t, err)
+		f.deletePath("a")
+		time.Sleep(30 * testEpochInterval)
+		f.waitForEntries(treeEntryCount)
+		f.deletePath("b")
+		f.waitForEntries(0)
+	})
+}
+
+func TestLeaseKeepsADeletedTreeUntilItExpires(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.mustSaveTree("a", "first")
+		lease, err := f.node.Trees.OpenTree(t.Context(), "a")
+		require.NoError(t, err)
+		f.deletePath("a")
+		for range 8 {
+			time.Sleep(5 * testEpochInterval)
+			require.NoError(t, lease.Renew(t.Context()))
+		}
+		require.Equal(t, "first", f.readLastFile(lease))
+		f.waitForEntries(0)
+		require.ErrorIs(t, lease.Renew(t.Context()), trees.ErrLeaseEnded)
+		_, err = lease.OpenFile(t.Context(), "00")
+		require.ErrorIs(t, err, trees.ErrLeaseEnded)
+	})
+}
+
+func TestRefusedSavesLeaveNothing(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		nodes, target := f.buildTree("first", 0), volume.Target{Path: "a"}
+		_, err := f.node.Trees.Save(t.Context(), target, "a", nodes, nil)
+		require.ErrorIs(t, err, core.ErrContentMissing, "without files")
+		_, err = f.saveTree("a", nodes[1:])
+		require.ErrorIs(t, err, core.ErrContentMissing, "without a leaf")
+		_, err = f.saveTree("a", nodes[1:2])
+		require.ErrorIs(t, err, core.ErrInvalid, "without the root directory")
+		f.mustSaveTree("b", "first")
+		_, err = f.saveTree("a", f.buildTree("first", 1))
+		require.ErrorIs(t, err, core.ErrSizeMismatch)
+		wrongNodes := f.buildTree("second", 0)
+		f.files[sha256.Sum256([]byte("second"))] = []byte("others")
+		_, err = f.saveTree("a", wrongNodes)
+		require.ErrorIs(t, err, core.ErrHashMismatch)
+		f.deletePath("b")
+		f.waitForEntries(0)
+	})
+}
+
+func TestTreeDiffersFromAFileWithTheBytesOfItsRoot(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		saved := f.mustSaveTree("a", "first")
+		_, _, err := f.node.Volume.Get(t.Context(), "a", nil)
+		require.ErrorIs(t, err, core.ErrInvalid)
+		for _, outcome := range f.node.Volume.GetAll(t.Context(), volume.GetAllRequest{Paths: []core.Path{"a"}}) {
+			require.ErrorIs(t, outcome.Err, core.ErrInvalid)
+		}
+		link := volume.LinkRequest{Target: volume.Target{Path: "a"}, Fingerprint: saved.Fingerprint, Size: saved.Size}
+		_, err = f.node.Volume.Link(t.Context(), link)
+		require.NoError(t, err)
+		f.waitForEntries(1)
+		_, err = f.node.Trees.OpenTree(t.Context(), "a")
+		require.ErrorIs(t, err, core.ErrInvalid)
+		f.mustSaveTree("a", "first")
+		f.waitForEntries(treeEntryCount)
+	})
+}
+
+func TestTreesRequireVersion5(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		_, err := f.saveTree("a", f.buildTree("first", 0))
+		require.ErrorIs(t, err, core.ErrVersionInactive)
+		require.Zero(t, f.openedCount)
+		f.RaiseVersion()
+		f.mustSaveTree("a", "first")
+	}, nodetest.WithVersion(core.Version4))
+}
+
+func TestDamagedChildListsAreReportedAndNotReconciled(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		saved := f.mustSaveTree("a", "first")
+		f.waitForEntries(treeEntryCount)
+		namespaceClient, indexClient := namespace.NewClient(f.node.Router), index.NewClient(f.node.Router)
+		root := indexClient.LookupSubtrees(t.Context(), []core.Fingerprint{saved.Fingerprint})[0]
+		require.NoError(t, root.Err)
+		header := fsm.Header{Key: shard.Key(root.Subtree.Group)}
+		require.NoError(t, f.node.Maintenance.ReconcileRefs(t.Context()))
+		requireFinding := func(expected string) {
+			report, err := f.node.Fsck.Run(t.Context(), false)
+			require.NoError(t, err)
+			require.Contains(t, fmt.Sprint(report.Problems["dangling_links"].Examples), expected)
+			require.ErrorContains(t, f.node.Maintenance.ReconcileRefs(t.Context()), "a directory tree is incomplete")
+		}
+		lists := []namespace.ListRefsCall{{Header: header, Request: root.Subtree.List}}
+		namespaceClient.ReadLists(t.Context(), lists)
+		own := lists[0].Response.Own[0]
+		require.Equal(t, []bool{true},
+			indexClient.ReleaseRefs(t.Context(), []index.Ref{{Fingerprint: own.Target.Fingerprint, ID: own.ID}}))
+		requireFinding(own.Target.Fingerprint.String())
+		require.Equal(t, []bool{true},
+			namespaceClient.DropLists(t.Context(), []namespace.DropCall{{Header: header, Request: root.Subtree.List}}))
+		requireFinding("has lost its child list")
+	})
+}
