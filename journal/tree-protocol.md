@@ -8,7 +8,7 @@ No node keeps state between requests, so each may go to another one, and may be 
 
 | Request | Effect |
 |---|---|
-| `PUT /v1/trees/PATH` with `X-Checksum-Deploy: true`, and the root node's `X-Checksum-Sha256` and `X-Content-Size` | Links the tree, with the conditions, attributes and idempotency key of a file's save: 201. The root must be held by the lease in `X-Tree-Lease`, or without one be that of `X-Tree-Base`. Otherwise, or if content lacks its margin, 404 `content_missing`, which leaves the key unused, and in the latter case has `MissingContent`. It does not close the lease, which a retry needs. |
+| `PUT /v1/trees/PATH` with `X-Checksum-Deploy: true`, and the root node's `X-Checksum-Sha256` and `X-Content-Size` | Links the tree, with the conditions, attributes and idempotency key of a file's save: 201. The root must be held by the lease in `X-Tree-Lease`, or without one be that of `X-Tree-Base`. Otherwise, or if content lacks its margin, 404 `content_missing`, which leaves the key unused, and in the latter case has `MissingContent`. A success closes the lease. After 410, the client starts again with the same key. |
 | `POST /v1/tree-lease` | Opens a lease, and returns the base's root node. |
 | `PUT`, `DELETE /v1/tree-lease` | Renews or closes it: 204. This and the next three have `X-Tree-Lease`, and get 410 `lease_ended` after its end. |
 | `POST /v1/tree-lease/stage` | Stages each node that lacks no child, and returns `MissingContent` for the others. |
@@ -28,7 +28,7 @@ No node keeps state between requests, so each may go to another one, and may be 
 1. The client builds all nodes, and tries the `PUT` without a lease. An unchanged tree ends here, after one request of about 500 bytes.
 2. It opens a lease, and reads those nodes of the base that its own tree lacks, unless it has them cached. That gives the changed files.
 3. It stages the new leaves in parallel requests, with a proof for each changed file, or its bytes below 1 KiB. It repeats the refused leaves with the bytes of the missing files.
-4. It stages the nodes above, links the root, and closes the lease.
+4. It stages the nodes above, and links the root.
 
 ## Choices
 

@@ -90,7 +90,23 @@ func (r *Reader) FindNode(ctx context.Context, level int, path string) (Summary,
 
 // Walk yields the member at path and all below it, in order, or nothing if there is none. It ends after an error.
 func (r *Reader) Walk(ctx context.Context, path string) iter.Seq2[Member, error] {
-	return r.scanMembers(ctx, func(first, last string) bool { return isInRange(path, first, last) || isBelow(first, path) })
+	return r.scanMembers(ctx, func(first, last string) bool { return overlapsPart(path, first, last) })
+}
+
+// OverlapsPart reports whether a Walk of path loads the node.
+func (s *Summary) OverlapsPart(path string) bool { return overlapsPart(path, s.FirstPath, s.LastPath) }
+
+func overlapsPart(path, first, last string) bool {
+	return isInRange(path, first, last) || isBelow(first, path)
+}
+
+// WalkRange yields those of the count members from firstIndex on that the tree has. It ends after an error.
+func (r *Reader) WalkRange(ctx context.Context, firstIndex, count int64) iter.Seq2[Member, error] {
+	return func(yield func(Member, error) bool) {
+		r.scanNode(ctx, r.root, 0, func(_, _ string, index, entryCount int64) bool {
+			return count > 0 && index+entryCount > firstIndex && index-firstIndex < count
+		}, yield)
+	}
 }
 
 // ListDirectory is Walk for only the members whose parent is directory. It skips the nodes within a subdirectory.
@@ -109,11 +125,13 @@ func isInRange(path, first, last string) bool {
 	return ComparePaths(first, path) <= 0 && ComparePaths(path, last) <= 0
 }
 
-// selector reports whether the paths from first to last may have a selected one. It is exact if they are equal.
-type selector func(first, last string) bool
+// selector reports whether the entries with the paths from first to last may have a selected one. It is exact for one.
+type selector func(first, last string, firstIndex, entryCount int64) bool
 
-func (r *Reader) scanMembers(ctx context.Context, isSelected selector) iter.Seq2[Member, error] {
-	return func(yield func(Member, error) bool) { r.scanNode(ctx, r.root, 0, isSelected, yield) }
+func (r *Reader) scanMembers(ctx context.Context, isSelected func(first, last string) bool) iter.Seq2[Member, error] {
+	return func(yield func(Member, error) bool) {
+		r.scanNode(ctx, r.root, 0, func(first, last string, _, _ int64) bool { return isSelected(first, last) }, yield)
+	}
 }
 
 // scanNode reports whether the scan continues. firstIndex is that of the first member below node.
@@ -121,14 +139,15 @@ func (r *Reader) scanNode(
 	ctx context.Context, node *Node, firstIndex int64, isSelected selector, yield func(Member, error) bool,
 ) bool {
 	for offset, entry := range node.Entries {
-		if isSelected(entry.Path, entry.Path) && !yield(Member{entry, firstIndex + int64(offset)}, nil) {
+		index := firstIndex + int64(offset)
+		if isSelected(entry.Path, entry.Path, index, 1) && !yield(Member{entry, index}, nil) {
 			return false
 		}
 	}
 	var selected []Summary
 	var firstIndexes []int64
 	for _, child := range node.Children {
-		if isSelected(child.FirstPath, child.LastPath) {
+		if isSelected(child.FirstPath, child.LastPath, firstIndex, child.EntryCount) {
 			selected, firstIndexes = append(selected, child), append(firstIndexes, firstIndex)
 		}
 		firstIndex += child.EntryCount

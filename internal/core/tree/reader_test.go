@@ -64,6 +64,19 @@ func TestReadsEqualFiltersOfTheEntries(t *testing.T) {
 	})
 }
 
+func TestWalkRangeEqualsASliceOfTheEntries(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, random *rand.Rand, entries []Entry) {
+		built, all := buildTree(t, entries), filterMembers(entries, func(string) bool { return true })
+		for range 20 {
+			first, count := random.IntN(len(all)), 1+random.IntN(len(all))
+			actual := collectMembers(t, built.reader.WalkRange(t.Context(), int64(first), int64(count)))
+			require.Equal(t, all[first:min(first+count, len(all))], actual)
+			loadCount := built.countLoads(func() { collectMembers(t, built.reader.WalkRange(t.Context(), int64(first), 1)) })
+			require.Equal(t, built.root.Level, loadCount)
+		}
+	})
+}
+
 func TestFindNodeAddressesEveryNode(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, _ *rand.Rand, entries []Entry) {
 		built := buildTree(t, entries)
