@@ -37,4 +37,16 @@ type Encoding struct {
 	StoredSize int64
 	// Fragments has one location for each fragment index, the data fragments first.
 	Fragments []Location
+	Format    StreamFormat
 }
+
+// StreamFormat is the arrangement of the bytes that an encoding has coded.
+type StreamFormat uint8
+
+// The values of StreamFormat.
+const (
+	// StreamFormat1 follows each block with its proof.
+	StreamFormat1 StreamFormat = iota
+	// StreamFormat2 has the proofs, and the checksums that verify ranges, in the table at its end. It needs Version5.
+	StreamFormat2
+)

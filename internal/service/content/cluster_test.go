@@ -268,7 +268,7 @@ func (n *testNode) corruptFiles(t *testing.T, offset int64) {
 		for _, name := range names {
 			file, err := n.memory.OpenReadWrite("/blobs/"+directory+"/"+name, vfs.WriteCategoryUnspecified)
 			require.NoError(t, err)
-			_, err = file.WriteAt(make([]byte, 8), offset)
+			_, err = file.WriteAt([]byte("\xffdamage\xff"), offset)
 			require.NoError(t, err)
 			require.NoError(t, file.Close())
 		}

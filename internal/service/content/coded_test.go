@@ -185,14 +185,26 @@ func TestCodedBlockIsReadInOneRoundTrip(t *testing.T) {
 }
 
 func TestReadMarksCorruptFragment(t *testing.T) {
-	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
-		// The last data fragment ends with the table, or with the only block.
-		layout := erasure.NewLayout(content.Encoding, testBlockSize)
-		c.corruptFragment(content, testScheme.DataCount-1, layout.GetFragmentSize()-40)
-		require.NoError(t, c.nodes[0].verifyRead(content))
-		require.EqualValues(t, 1, c.nodes[testScheme.DataCount].Store.GetUsage().CorruptCount)
-		require.EqualValues(t, 1, c.sumUsage().CorruptCount)
-	})
+	// The offsets are relative to the table: the last block, the offset of the first block, and its proof.
+	for _, offset := range []int64{-40, 0, 8} {
+		runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
+			if offset >= 0 && content.Size <= testBlockSize {
+				return // A read of the only block skips the table.
+			}
+			fragment := c.corruptStream(content, content.Size+offset)
+			require.NoError(t, c.nodes[0].verifyRead(content))
+			require.EqualValues(t, 1, c.nodes[fragment+1].Store.GetUsage().CorruptCount)
+			require.EqualValues(t, 1, c.sumUsage().CorruptCount)
+		})
+	}
+}
+
+// corruptStream damages the stream of content at offset, and returns the fragment that holds it.
+func (c *testCluster) corruptStream(content core.Content, offset int64) (fragment int) {
+	layout := erasure.NewLayout(content.Encoding, testBlockSize)
+	extent := layout.MapRange(erasure.Range{Offset: offset, Length: 1})[0]
+	c.corruptFragment(content, extent.Fragment, extent.Stripe*testBlockSize+int64(layout.GetHeaderSize()+extent.Offset))
+	return extent.Fragment
 }
 
 func TestCodedReadSurvivesDeletionAndReleasesItsLeases(t *testing.T) {

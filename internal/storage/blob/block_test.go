@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"crypto/sha256"
 	"slices"
 	"testing"
 
@@ -84,36 +83,4 @@ func TestDecodeBlockRefusesOversizedFrame(t *testing.T) {
 	_, err := layout.DecodeBlock(0, frame, make([]byte, testBlockSize))
 	require.ErrorIs(t, err, core.ErrCorrupt)
 	require.ErrorContains(t, err, "exceeds configured limit")
-}
-
-func TestFragmentVerifiesAgainstItsDigest(t *testing.T) {
-	for _, size := range []int{smallSize, largeSize} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
-			key, data := f.generateBlob(size)
-			digest, state := key.Fingerprint, sha256.New()
-			key = Key{Fingerprint: core.Fingerprint{1}, ID: NewFragmentID(digest)}
-			writer, err := f.CreateWriter(int64(size))
-			require.NoError(t, err)
-			for block := range slices.Chunk(data, testBlockSize) {
-				state.Write(block)
-				require.NoError(t, writer.AppendStoredBlock(NewRawBlock(block), GetCheckpoint(state)))
-			}
-			_, err = writer.SealFragment(key, digest, int64(size))
-			require.NoError(t, err)
-			require.NoError(t, writer.Close())
-
-			f.restart(combineDisks(t, vfs.NewMem(), f.captureDisk()))
-			require.Equal(t, []Key{key}, f.requireConsistent())
-			reader, err := f.OpenReader(key)
-			require.NoError(t, err)
-			require.Equal(t, f.GetLayout(digest, int64(size)), reader.Layout())
-			require.True(t, reader.GetInfo().Fragment)
-			reader.Close()
-
-			f.flipBit(key, f.config.getTableEnd(reader.row)+30)
-			_, err = f.OpenReader(key)
-			require.ErrorIs(t, err, core.ErrCorrupt)
-			require.ErrorIs(t, f.CheckPresence(key), core.ErrCorrupt)
-		})
-	}
 }

@@ -2,7 +2,6 @@ package blob
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -34,10 +33,10 @@ func (w *Writer) appendResidentBlock(block StoredBlock, end Checkpoint) error {
 	first, firstEnd := StoredBlock{Data: w.tail, RawSize: int(w.rawSize)}, w.blockEnds[0].checkpoint
 	w.mounts.unsealedBytes.Add(-w.storedSize)
 	w.file, w.tail, w.blockEnds, w.rawSize, w.storedSize = file, nil, nil, 0, 0
-	if err := w.AppendStoredBlock(first, firstEnd); err != nil {
+	if err := w.appendFileBlock(first, firstEnd); err != nil {
 		return err
 	}
-	return w.AppendStoredBlock(block, end)
+	return w.appendFileBlock(block, end)
 }
 
 // sealRecord is sealFile for a Writer without a file.
@@ -64,6 +63,7 @@ func (h header) verifyFragment(data []byte, blockSize int) (rawSize int64, isInt
 	}
 	trailer, err := decodeHeader(data[size:])
 	digest := trailer.key.Fingerprint
-	isIntact = err == nil && checkFragmentID(h.key, digest) == nil && sha256.Sum256(data[:size]) == digest
+	layout := Layout{Fingerprint: digest, Size: int64(size), BlockSize: int64(blockSize)}
+	isIntact = err == nil && checkFragmentID(h.key, digest) == nil && layout.matchesProof(0, data[:size], nil)
 	return int64(size) + int64(trailer.epoch), isIntact
 }

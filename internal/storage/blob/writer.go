@@ -41,6 +41,8 @@ type Writer struct {
 	isDirect       bool
 	isFinished     bool
 	fragmentSaving int64
+	// verifiedEnd is the last fast checkpoint.
+	verifiedEnd Checkpoint
 }
 
 // CreateWriter starts a large blob of expectedSize bytes, which may be core.UnknownSize.
@@ -53,7 +55,7 @@ func (t *mountTable) CreateWriter(expectedSize int64) (*Writer, error) {
 }
 
 // AppendStoredBlock writes the next block, given the checkpoint at its end. Only the last block may
-// have fewer than BlockSize content bytes, and its checkpoint is ignored.
+// have fewer than BlockSize content bytes, and its checkpoint is not stored. A fast checkpoint is verified.
 func (w *Writer) AppendStoredBlock(block StoredBlock, end Checkpoint) error {
 	blockSize := w.mounts.config.BlockSize
 	if w.isFinished || w.rawSize%int64(blockSize) != 0 {
@@ -62,9 +64,19 @@ func (w *Writer) AppendStoredBlock(block StoredBlock, end Checkpoint) error {
 	if err := block.checkSize(blockSize); err != nil {
 		return err
 	}
+	if isFastCheckpoint(end) {
+		if extendFastChain(w.verifiedEnd, block.Data) != end {
+			return fmt.Errorf("%w: the block at offset %d does not match its checkpoint", core.ErrCorrupt, w.rawSize)
+		}
+		w.verifiedEnd = end
+	}
 	if w.file == nil {
 		return w.appendResidentBlock(block, end)
 	}
+	return w.appendFileBlock(block, end)
+}
+
+func (w *Writer) appendFileBlock(block StoredBlock, end Checkpoint) error {
 	size := int64(len(block.Data))
 	if w.file.mount.disk == nil && w.mounts.selectUploadMount(size).disk != nil {
 		w.continueOnDisk()
@@ -146,11 +158,14 @@ func (w *Writer) Seal(key Key, size int64) (core.Epoch, error) {
 func (w *Writer) SetFragmentSaving(byteCount int64) { w.fragmentSaving = byteCount }
 
 // SealFragment is Seal for opaque bytes that belong to the content key.Fingerprint, and were appended
-// as raw blocks. The caller guarantees that digest is their SHA-256. They are never compressed.
+// as raw blocks. digest must come from a FragmentHasher, and is verified if it is fast. They are never compressed.
 // key.ID must come from NewFragmentID.
 func (w *Writer) SealFragment(key Key, digest core.Fingerprint, size int64) (core.Epoch, error) {
 	if w.storedSize != w.rawSize {
 		return 0, fmt.Errorf("%w: fragment %s has compressed blocks", core.ErrInvalid, key)
+	}
+	if isFastCheckpoint(digest) && digest != w.verifiedEnd {
+		return 0, fmt.Errorf("%w: the blocks of fragment %s do not match its digest %s", core.ErrCorrupt, key, digest)
 	}
 	flags := flagFragment | flagFinal
 	if w.segments != nil {

@@ -12,8 +12,9 @@ import (
 // A cell's header is its identity, followed by the CRC32C of every payload in its stripe. Those of the
 // other cells prove that a rebuilt cell equals the one that was verified against the fingerprint.
 const (
-	cellVersion  = 1
-	identitySize = 24
+	// firstCellVersion is the first byte of a cell of core.StreamFormat1. Each later format adds one.
+	firstCellVersion = 1
+	identitySize     = 24
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -22,7 +23,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func (l Layout) GetHeaderSize() int { return identitySize + crc32.Size*l.CountBlobs() }
 
 func (l Layout) encodeIdentity(stripe int64, fragment int) []byte {
-	identity := []byte{cellVersion, byte(l.DataCount), byte(l.ParityCount), byte(fragment)}
+	identity := []byte{firstCellVersion + byte(l.Format), byte(l.DataCount), byte(l.ParityCount), byte(fragment)}
 	identity = binary.BigEndian.AppendUint32(identity, uint32(stripe))
 	return append(identity, l.ID[:]...)
 }

@@ -64,7 +64,7 @@ func encodeBlocks(t *testing.T, id byte, scheme core.Scheme, blockCount int) *co
 		c.blocks = append(c.blocks, block)
 		require.NoError(t, encoder.AppendBlock(block))
 	}
-	layout, err = encoder.Finish()
+	layout, err = encoder.Finish(nil)
 	require.NoError(t, err)
 	c.Code, err = NewCode(layout)
 	require.NoError(t, err)
@@ -73,7 +73,7 @@ func encodeBlocks(t *testing.T, id byte, scheme core.Scheme, blockCount int) *co
 
 func runWithEachShape(t *testing.T, test func(*testing.T, *codedContent)) {
 	for _, counts := range [][2]int{{2, 1}, {2, 3}, {4, 2}, {16, 4}} {
-		for _, blockCount := range []int{1, 2, 37, pageBlockCount, pageBlockCount + 1} {
+		for _, blockCount := range []int{1, 2, 37, 1025} {
 			t.Run(fmt.Sprintf("%d+%d/blocks=%d", counts[0], counts[1], blockCount), func(t *testing.T) {
 				test(t, encodeBlocks(t, 1, core.Scheme{DataCount: counts[0], ParityCount: counts[1]}, blockCount))
 			})
@@ -93,11 +93,11 @@ func TestDataCellsHoldTheBlocks(t *testing.T) {
 	runWithEachShape(t, func(t *testing.T, c *codedContent) {
 		table := Table{StoredSize: c.StoredSize, BlockCount: int64(len(c.blocks)), MaxBlockSize: testCellSize}
 		for index := range table.BlockCount {
-			part, err := table.LocateBlock(index, c.readRange(table.LocatePage(index)))
+			row, err := table.DecodeRow(index, c.readRange(table.LocateRows(index, index+1)))
 			require.NoError(t, err)
-			require.Equal(t, c.blocks[index], c.readRange(part))
+			require.Equal(t, c.blocks[index], c.readRange(row.Block))
 			if table.BlockCount == 1 {
-				require.Equal(t, part, table.LocateOnlyBlock())
+				require.Equal(t, row.Block, table.LocateOnlyBlock())
 			}
 		}
 		fragmentSize := 0
@@ -147,10 +147,10 @@ func TestDamageIsDetected(t *testing.T) {
 		cell[len(cell)-1] ^= 1
 	}
 	table := Table{StoredSize: c.StoredSize, BlockCount: 40, MaxBlockSize: testCellSize}
-	page := c.readRange(table.LocatePage(0))
+	page := c.readRange(table.LocateRows(0, 40))
 	page[offsetSize] = 0x80
 	for index := range int64(2) {
-		_, err := table.LocateBlock(index, page)
+		_, err := table.DecodeRow(index, page[index*offsetSize:])
 		require.ErrorIs(t, err, core.ErrCorrupt)
 	}
 }
@@ -175,7 +175,7 @@ func TestEncoderWritesNoStripeWithWrongParity(t *testing.T) {
 			require.NoError(t, err)
 			encoder.code.codec = faultyCodec{encoder.code.codec, fragment}
 			require.NoError(t, encoder.AppendBlock(make([]byte, 5*parityChunkSize)))
-			_, err = encoder.Finish()
+			_, err = encoder.Finish(nil)
 			require.ErrorIs(t, err, core.ErrCorrupt)
 			require.Empty(t, sink.stripes)
 		}

@@ -7,13 +7,14 @@ const IdentitySize = identitySize
 
 // ParseIdentity returns the layout, without its sizes, and the index of the fragment that starts with identity.
 func ParseIdentity(identity []byte) (_ Layout, fragment int, isValid bool) {
-	if len(identity) != identitySize || identity[0] != cellVersion {
+	if len(identity) != identitySize || identity[0]-firstCellVersion > byte(core.StreamFormat2) {
 		return Layout{}, 0, false
 	}
 	scheme := core.Scheme{DataCount: int(identity[1]), ParityCount: int(identity[2])}
 	fragment = int(identity[3])
-	return Layout{Scheme: scheme, ID: core.EncodingID(identity[8:])}, fragment,
-		scheme.IsCoded() && fragment < scheme.CountBlobs()
+	layout := Layout{Scheme: scheme, ID: core.EncodingID(identity[8:])}
+	layout.Format = core.StreamFormat(identity[0] - firstCellVersion)
+	return layout, fragment, scheme.IsCoded() && fragment < scheme.CountBlobs()
 }
 
 // ListStoredSizes returns each StoredSize whose fragments have fragmentSize. They differ in the padding.

@@ -1,6 +1,6 @@
 // Package erasure is the format of erasure-coded content. It does no I/O.
 //
-// The stream of some content is its encoded blocks, followed by a table of their offsets. The stream
+// The stream of some content is its blocks, followed by a table that locates them. The stream
 // is cut into stripes. A stripe has one cell in each fragment: DataCount cells with consecutive bytes
 // of the stream, and ParityCount cells of Reed-Solomon parity. A cell is a header and a payload, and is
 // one block of its fragment's blob. The cells of the last stripe shrink to fit, so that the padding is
@@ -19,11 +19,14 @@ type Layout struct {
 	StoredSize int64
 	// CellSize is the size of a cell, with its header, in all stripes but the last.
 	CellSize int
+	Format   core.StreamFormat
 }
 
 // NewLayout returns the layout of encoding in a blob store with blocks of cellSize bytes.
 func NewLayout(encoding *core.Encoding, cellSize int) Layout {
-	return Layout{Scheme: encoding.Scheme, ID: encoding.ID, StoredSize: encoding.StoredSize, CellSize: cellSize}
+	return Layout{
+		Scheme: encoding.Scheme, ID: encoding.ID, StoredSize: encoding.StoredSize, CellSize: cellSize, Format: encoding.Format,
+	}
 }
 
 // Range is a part of the stream.

@@ -5,41 +5,63 @@ import (
 	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-const (
-	offsetSize = 8
-	// pageBlockCount is the number of blocks that one read of the table locates.
-	pageBlockCount = 1024
-)
+const offsetSize = 8
 
-// Table is the end of a stream: the offset of each block, and then its own.
+// Table is the end of a stream: a row for each block, and then its own offset. A row is the offset of the block and,
+// from core.StreamFormat2 on, its descriptor.
 type Table struct {
+	Format     core.StreamFormat
 	StoredSize int64
 	BlockCount int64
-	// MaxBlockSize bounds an encoded block, so that a corrupt offset cannot cause a large allocation.
+	// MaxBlockSize bounds a block without its proof, so that a corrupt offset cannot cause a large allocation.
 	MaxBlockSize int
 }
 
-func (t Table) getOffset() int64 { return t.StoredSize - offsetSize*(t.BlockCount+1) }
+// Row describes one block.
+type Row struct {
+	Block Range
+	// Descriptor is empty in core.StreamFormat1, where Block includes the proof.
+	Descriptor []byte
+}
+
+func (t Table) getRowSize() int64 {
+	if t.Format == core.StreamFormat1 {
+		return offsetSize
+	}
+	return offsetSize + blob.DescriptorSize
+}
+
+func (t Table) getOffset() int64 { return t.StoredSize - t.getRowSize()*t.BlockCount - offsetSize }
 
 // LocateOnlyBlock returns the block of a stream with a BlockCount of 1, which needs no read of the table.
 func (t Table) LocateOnlyBlock() Range { return Range{Length: int(t.getOffset())} }
 
-// LocatePage returns the part of the table that LocateBlock needs for block index.
-func (t Table) LocatePage(index int64) Range {
-	firstIndex := index - index%pageBlockCount
-	offsetCount := min(pageBlockCount, t.BlockCount-firstIndex) + 1
-	return Range{Offset: t.getOffset() + offsetSize*firstIndex, Length: int(offsetSize * offsetCount)}
+// LocateRows returns the part of the table that DecodeRow needs for those of the blocks [firstIndex, endIndex) that
+// exist.
+func (t Table) LocateRows(firstIndex, endIndex int64) Range {
+	firstIndex, endIndex = max(firstIndex, 0), min(endIndex, t.BlockCount)
+	return Range{
+		Offset: t.getOffset() + t.getRowSize()*firstIndex, Length: int(t.getRowSize()*(endIndex-firstIndex) + offsetSize),
+	}
 }
 
-// LocateBlock returns block index, given the bytes of LocatePage(index), or core.ErrCorrupt.
-func (t Table) LocateBlock(index int64, page []byte) (Range, error) {
-	offsets := page[offsetSize*(index%pageBlockCount):]
-	start, end := binary.BigEndian.Uint64(offsets), binary.BigEndian.Uint64(offsets[offsetSize:])
-	if start >= end || end > uint64(t.getOffset()) || end-start > uint64(t.MaxBlockSize) {
-		return Range{}, fmt.Errorf("%w: the table puts block %d at offsets %d to %d of a stream of %d bytes",
+// GetRowIndex returns the block whose row is at offset of the stream.
+func (t Table) GetRowIndex(offset int64) int64 { return (offset - t.getOffset()) / t.getRowSize() }
+
+// DecodeRow returns the row of block index, given the bytes of LocateRows(index, index+1), or core.ErrCorrupt.
+func (t Table) DecodeRow(index int64, encoded []byte) (Row, error) {
+	maxSize := uint64(t.MaxBlockSize)
+	if t.Format == core.StreamFormat1 {
+		maxSize += blob.MaxProofSize
+	}
+	start, end := binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[t.getRowSize():])
+	if start >= end || end > uint64(t.getOffset()) || end-start > maxSize {
+		return Row{}, fmt.Errorf("%w: the table puts block %d at offsets %d to %d of a stream of %d bytes",
 			core.ErrCorrupt, index, start, end, t.StoredSize)
 	}
-	return Range{Offset: int64(start), Length: int(end - start)}, nil
+	block := Range{Offset: int64(start), Length: int(end - start)}
+	return Row{Block: block, Descriptor: encoded[offsetSize:t.getRowSize()]}, nil
 }

@@ -3,6 +3,7 @@ package erasure
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -17,9 +18,11 @@ type stripeVerifier struct {
 	sink Sink
 	// scratch has a chunk for each parity fragment.
 	scratch [][]byte
-	// partial holds the bytes of block nextIndex so far. After the last block, it holds those of the table.
+	// partial holds the bytes of block nextIndex so far, if it spans cells.
 	partial   []byte
 	nextIndex int
+	// tableChecksum is the CRC32C of the bytes after the last block.
+	tableChecksum uint32
 }
 
 // verifyStripe checks the next stripe, and verifies the blocks that end in it. offsets has the start of each block
@@ -72,27 +75,31 @@ func (v *stripeVerifier) checkParity(payloads [][]byte) error {
 func (v *stripeVerifier) verifyBytes(data []byte, offsets []int64) error {
 	for len(data) > 0 && v.nextIndex+1 < len(offsets) {
 		blockSize := int(offsets[v.nextIndex+1] - offsets[v.nextIndex])
-		if cap(v.partial) < blockSize {
-			v.partial = v.sink.Allocate(max(blockSize, min(2*cap(v.partial), v.code.CellSize)))[:0]
-		}
 		count := min(len(data), blockSize-len(v.partial))
-		v.partial, data = append(v.partial, data[:count]...), data[count:]
-		if len(v.partial) < blockSize {
+		block := data[:count]
+		if data = data[count:]; count < blockSize {
+			if cap(v.partial) < blockSize {
+				v.partial = v.sink.Allocate(max(blockSize, min(2*cap(v.partial), v.code.CellSize)))[:0]
+			}
+			v.partial = append(v.partial, block...)
+			block = v.partial
+		}
+		if len(block) < blockSize {
 			break
 		}
-		if err := v.sink.VerifyBlock(int64(v.nextIndex), v.partial); err != nil {
+		if err := v.sink.VerifyBlock(int64(v.nextIndex), block); err != nil {
 			return err
 		}
 		v.partial = v.partial[:0]
 		v.nextIndex++
 	}
-	v.partial = append(v.partial, data...)
+	v.tableChecksum = crc32.Update(v.tableChecksum, castagnoli, data)
 	return nil
 }
 
 // checkTable follows the last stripe.
-func (v *stripeVerifier) checkTable(expected []byte) error {
-	if !bytes.Equal(v.partial, expected) {
+func (v *stripeVerifier) checkTable(expectedChecksum uint32) error {
+	if v.tableChecksum != expectedChecksum {
 		return fmt.Errorf("%w: the table in the cells does not match the blocks", core.ErrCorrupt)
 	}
 	return nil

@@ -168,8 +168,11 @@ func (c *Coder) encodeBlocks(ctx context.Context, job *Job, readBlocks func(bloc
 	}
 	defer writer.Close()
 	sink := &stripeSink{ctx: ctx, pacer: c.Pacers.Encodings, targets: job.Targets, writer: writer}
-	sink.verifier.Layout = c.Store.GetLayout(job.Content.Fingerprint, job.Content.Size)
 	encoding := core.Encoding{ID: core.NewID[core.EncodingID](), Scheme: job.Scheme}
+	if c.Endpoint.Versions().IsActive(core.Version5) {
+		encoding.Format = core.StreamFormat2
+	}
+	sink.stream = newStreamBuilder(c.Store.GetLayout(job.Content.Fingerprint, job.Content.Size), encoding.Format)
 	layout, err := c.writeStripes(ctx, erasure.NewLayout(&encoding, c.Store.BlockSize()), readBlocks, sink)
 	if err != nil {
 		return nil, err // A session may still read the buffers of sink, so they are left to the garbage collector.
@@ -188,24 +191,27 @@ func (c *Coder) writeStripes(
 	if err != nil {
 		return layout, err
 	}
-	blocks := sink.verifier.Layout
+	blocks := sink.stream.getLayout()
 	getScratch := sync.OnceValue(func() []byte { return sink.Allocate(blocks.GetDataSize(0)) })
 	err = readBlocks(func(index int64, encoded []byte, isFinal bool) error {
 		size := blocks.GetDataSize(index)
 		if err := c.paceEncoding(ctx, size); err != nil {
 			return err
 		}
-		if !isFinal && !blocks.IsCompressed(index, encoded) {
-			if stored := blob.CompressBlock(encoded[:size], getScratch()); stored.IsCompressed() {
-				encoded = append(stored.Data, encoded[size:]...)
-			}
+		stored, _ := blocks.SplitBlock(index, encoded)
+		suffix, err := sink.stream.acceptBlock(stored, encoded[len(stored.Data):])
+		if err != nil {
+			return classifyEncoderError(err)
 		}
-		return classifyEncoderError(encoder.AppendBlock(encoded))
+		if !isFinal && !stored.IsCompressed() {
+			stored = blob.CompressBlock(stored.Data, getScratch())
+		}
+		return classifyEncoderError(encoder.AppendBlock(append(stored.Data, suffix...)))
 	})
 	if err != nil {
 		return layout, err
 	}
-	layout, err = encoder.Finish()
+	layout, err = sink.stream.finishStream(encoder)
 	return layout, classifyEncoderError(err)
 }
 

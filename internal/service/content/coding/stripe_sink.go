@@ -12,12 +12,12 @@ import (
 
 // stripeSink is the erasure.Sink of one job.
 type stripeSink struct {
-	ctx      context.Context
-	pacer    *pacing.Pacer
-	targets  []core.NodeID
-	writer   *upload.FragmentWriter
-	verifier blob.ContentVerifier
-	buffers  []*buffer.Buffer
+	ctx     context.Context
+	pacer   *pacing.Pacer
+	targets []core.NodeID
+	writer  *upload.FragmentWriter
+	stream  streamBuilder
+	buffers []*buffer.Buffer
 }
 
 // Allocate omits the proof of a raw block from its size class, because every buffer has room for that.
@@ -28,7 +28,7 @@ func (s *stripeSink) Allocate(size int) []byte {
 }
 
 func (s *stripeSink) VerifyBlock(index int64, encoded []byte) error {
-	return s.verifier.VerifyBlock(index, encoded)
+	return s.stream.verifyBlock(index, encoded)
 }
 
 func (s *stripeSink) WriteStripe(cells [][]byte) error {

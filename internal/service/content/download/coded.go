@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +18,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/erasure"
 )
 
-// wholeContentIndex is the block index under which a router tracks the reads of several blocks.
-const wholeContentIndex = math.MaxInt32
+const (
+	// wholeContentIndex is the block index under which a router tracks the reads of several blocks.
+	wholeContentIndex = math.MaxInt32
+	// pageRowCount is the number of blocks that one read of the table locates.
+	pageRowCount = 256
+)
 
 // codedSource gets the verified blocks of some content from the fragments of one encoding. It is safe for
 // concurrent use.
@@ -32,9 +35,9 @@ type codedSource struct {
 	isCold bool
 
 	pageLock *semaphore.Weighted
-	// page holds the bytes of pageRange, the part of the table that was read last.
-	page      []byte
-	pageRange erasure.Range
+	// page holds the part of the table that was read last, which is at pageOffset of the stream.
+	page       []byte
+	pageOffset int64
 }
 
 // rangeReader fills destination with the bytes of the stream at offset.
@@ -48,9 +51,10 @@ func newCodedSource(state *readState, content core.Content) *codedSource {
 		state:    state,
 		pageLock: semaphore.NewWeighted(1),
 		table: erasure.Table{
+			Format:       content.Encoding.Format,
 			StoredSize:   content.Encoding.StoredSize,
 			BlockCount:   state.layout.CountBlocks(),
-			MaxBlockSize: state.layout.GetDataSize(0) + blob.MaxProofSize,
+			MaxBlockSize: state.layout.GetDataSize(0),
 		},
 	}
 }
@@ -86,45 +90,56 @@ func (s *codedSource) fetchBlock(ctx context.Context, index int64) (*verifiedBlo
 func (s *codedSource) readBlock(
 	ctx context.Context, index int64, readPage, readData rangeReader,
 ) (*verifiedBlock, error) {
-	location, err := s.locateBlock(ctx, index, readPage)
-	if err != nil {
-		return nil, err
+	row := erasure.Row{Block: s.table.LocateOnlyBlock()}
+	if s.table.BlockCount > 1 {
+		var err error
+		if row, err = s.readRow(ctx, index, readPage); err != nil {
+			return nil, err
+		}
 	}
 	// The proof fits in the spare capacity, so that a raw block stays in the size class of its data.
-	encoded := buffer.New(max(location.Length-blob.MaxProofSize, 0))
-	encoded.Data = encoded.Data[:location.Length]
-	if err := readData(ctx, location.Offset, encoded.Data); err != nil {
+	encoded := buffer.New(min(row.Block.Length, s.state.layout.GetDataSize(index)))
+	encoded.Data = encoded.Data[:row.Block.Length]
+	if err := readData(ctx, row.Block.Offset, encoded.Data); err != nil {
 		return nil, err
+	}
+	if len(row.Descriptor) > 0 {
+		encoded.Data = s.state.layout.AppendProof(encoded.Data, index, row.Descriptor)
 	}
 	return s.state.downloader.decodeBlock(s.state.layout, index, encoded)
 }
 
-func (s *codedSource) locateBlock(ctx context.Context, index int64, readPage rangeReader) (erasure.Range, error) {
-	if s.table.BlockCount == 1 {
-		return s.table.LocateOnlyBlock(), nil
+// readRow returns the row of block index in the table.
+func (s *codedSource) readRow(ctx context.Context, index int64, readTable rangeReader) (erasure.Row, error) {
+	location := s.table.LocateRows(index, index+1)
+	encoded := make([]byte, location.Length)
+	if err := readTable(ctx, location.Offset, encoded); err != nil {
+		return erasure.Row{}, err
 	}
-	location := s.table.LocatePage(index)
-	page := make([]byte, location.Length)
-	if err := readPage(ctx, location.Offset, page); err != nil {
-		return erasure.Range{}, err
-	}
-	return s.table.LocateBlock(index, page)
+	return s.table.DecodeRow(index, encoded)
 }
 
+// readCachedPage is the rangeReader for a row of the table. In a read of several blocks, it loads the next rows too.
 func (s *codedSource) readCachedPage(ctx context.Context, offset int64, destination []byte) error {
+	if s.state.blockCount == 0 {
+		return s.readUnverifiedRange(ctx, offset, destination)
+	}
 	if err := s.pageLock.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("%w: %w", core.ErrUnavailable, err)
 	}
 	defer s.pageLock.Release(1)
-	requested := erasure.Range{Offset: offset, Length: len(destination)}
-	if requested == s.pageRange {
-		copy(destination, s.page)
-		return nil
+	if offset < s.pageOffset || offset+int64(len(destination)) > s.pageOffset+int64(len(s.page)) {
+		// The page starts before offset, because the concurrent blocks of a read get here in any order.
+		index := s.table.GetRowIndex(offset)
+		count := min(s.state.blockCount, pageRowCount)
+		location := s.table.LocateRows(index-min(count, MaxReadaheadDepth), index+count)
+		page := make([]byte, location.Length)
+		if err := s.readUnverifiedRange(ctx, location.Offset, page); err != nil {
+			return err
+		}
+		s.page, s.pageOffset = page, location.Offset
 	}
-	if err := s.readUnverifiedRange(ctx, offset, destination); err != nil {
-		return err
-	}
-	s.page, s.pageRange = slices.Clone(destination), requested
+	copy(destination, s.page[offset-s.pageOffset:])
 	return nil
 }
 

@@ -89,6 +89,7 @@ func (c *Client) assembleSources(blobs []locatedBlob) (sources []core.Content) {
 		for _, storedSize := range key.layout.ListStoredSizes(key.fragmentSize) {
 			sources = append(sources, core.Content{Encoding: &core.Encoding{
 				ID: key.layout.ID, Scheme: key.layout.Scheme, StoredSize: storedSize, Fragments: locations,
+				Format: key.layout.Format,
 			}})
 		}
 	}
