@@ -65,6 +65,13 @@ linters:
           deny:
             - pkg: github.com/wutong-build/dedupvol/internal
               desc: move the importing package into a layer first
+        access:
+          files: ["**/internal/api/{access,registry,uploads}/*.go", "!$test"]
+          deny:
+            - pkg: net/http
+              desc: every protocol shares this package
+            - pkg: github.com/wutong-build/dedupvol/internal/api$
+              desc: every protocol shares this package
         tree:
           files: ["**/internal/core/tree/*.go", "!$test"]
           list-mode: strict

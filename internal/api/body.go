@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -18,7 +19,7 @@ const (
 	BufferedBodyTimeout = 2 * time.Minute
 )
 
-// WrapBody returns the body of r. A read fails with ErrIncompleteBody if the body is truncated or
+// WrapBody returns the body of r. A read fails with access.ErrIncompleteBody if the body is truncated or
 // yields no byte for BodyStallTimeout; the total time is unlimited. Nothing is read, and so no
 // "100 Continue" is sent, before the first Read.
 func WrapBody(w http.ResponseWriter, r *http.Request) io.Reader {
@@ -74,13 +75,13 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		b.err = err
 	case errors.Is(err, os.ErrDeadlineExceeded) && deadline.Equal(b.totalDeadline):
 		b.err = fmt.Errorf("%w: only %d bytes arrived within the timeout of %s: %w",
-			ErrIncompleteBody, b.byteCount, BufferedBodyTimeout, os.ErrDeadlineExceeded)
+			access.ErrIncompleteBody, b.byteCount, BufferedBodyTimeout, os.ErrDeadlineExceeded)
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		b.err = fmt.Errorf("%w: no data for %s after %d bytes: %w",
-			ErrIncompleteBody, BodyStallTimeout, b.byteCount, os.ErrDeadlineExceeded)
+			access.ErrIncompleteBody, BodyStallTimeout, b.byteCount, os.ErrDeadlineExceeded)
 	default:
 		// The cause is not wrapped: a caller of io.ReadFull takes io.ErrUnexpectedEOF for a short body.
-		b.err = fmt.Errorf("%w: %s after %d bytes", ErrIncompleteBody, err.Error(), b.byteCount)
+		b.err = fmt.Errorf("%w: %s after %d bytes", access.ErrIncompleteBody, err.Error(), b.byteCount)
 	}
 	return count, b.err
 }

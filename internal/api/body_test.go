@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/api/access"
 )
 
 type deadlineWriter struct {
@@ -31,7 +33,7 @@ func TestSlowBodyContinuesUntilItStalls(t *testing.T) {
 		}()
 		data, err := io.ReadAll(WrapBody(deadlineWriter{connection: receiver}, &http.Request{Body: receiver}))
 		require.Len(t, data, 100)
-		require.ErrorIs(t, err, ErrIncompleteBody)
+		require.ErrorIs(t, err, access.ErrIncompleteBody)
 		require.Equal(t, http.StatusBadRequest, ClassifyError(err).Status)
 	})
 }

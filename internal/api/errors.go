@@ -1,20 +1,10 @@
 package api
 
 import (
-	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 
-	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
-	"github.com/wutong-build/dedupvol/internal/core"
-)
-
-// The classes of error that arise in HTTP handling, in addition to those of package core.
-var (
-	ErrIncompleteBody      = errors.New("incomplete request body")
-	ErrRangeNotSatisfiable = errors.New("range not satisfiable")
-	ErrMethodNotAllowed    = errors.New("method not allowed")
+	"github.com/wutong-build/dedupvol/internal/api/access"
 )
 
 // ErrorClass is the HTTP form of a class of errors. A 4xx or 507 Status means that nothing changed.
@@ -24,58 +14,46 @@ type ErrorClass struct {
 	Code string
 }
 
-// errorClasses is searched in order. ErrOutcomeUnknown is first, because it may wrap a refusal. ErrUnrecorded comes with
-// either ErrUnavailable or ErrNoSpace.
-var errorClasses = []struct {
-	err   error
-	class ErrorClass
-}{
-	{core.ErrOutcomeUnknown, ErrorClass{http.StatusServiceUnavailable, "outcome_unknown"}},
-	{ErrIncompleteBody, ErrorClass{http.StatusBadRequest, "incomplete_body"}},
-	{ErrRangeNotSatisfiable, ErrorClass{http.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable"}},
-	{ErrMethodNotAllowed, ErrorClass{http.StatusMethodNotAllowed, "method_not_allowed"}},
-	{core.ErrFailedDependency, ErrorClass{http.StatusFailedDependency, "failed_dependency"}},
-	{volume.ErrHashRequired, ErrorClass{http.StatusPreconditionRequired, "hash_required"}},
-	{core.ErrUnavailable, ErrorClass{http.StatusServiceUnavailable, "unavailable"}},
-	{core.ErrInvalid, ErrorClass{http.StatusBadRequest, "invalid_argument"}},
-	{core.ErrInvalidPath, ErrorClass{http.StatusBadRequest, "invalid_path"}},
-	{core.ErrTooLarge, ErrorClass{http.StatusRequestEntityTooLarge, "too_large"}},
-	{core.ErrNotFound, ErrorClass{http.StatusNotFound, "not_found"}},
-	{core.ErrPrecondition, ErrorClass{http.StatusPreconditionFailed, "precondition_failed"}},
-	{core.ErrHashMismatch, ErrorClass{http.StatusBadRequest, "hash_mismatch"}},
-	{core.ErrSizeMismatch, ErrorClass{http.StatusBadRequest, "size_mismatch"}},
-	{core.ErrContentMissing, ErrorClass{http.StatusNotFound, "content_missing"}},
-	{core.ErrCorrupt, ErrorClass{http.StatusInternalServerError, "corrupt"}},
-	{volume.ErrUnrecorded, ErrorClass{http.StatusInsufficientStorage, "no_space_unrecorded"}},
-	{core.ErrNoSpace, ErrorClass{http.StatusInsufficientStorage, "no_space"}},
-	{core.ErrQuotaExceeded, ErrorClass{http.StatusInsufficientStorage, "quota_exceeded"}},
-	{core.ErrImmutable, ErrorClass{http.StatusConflict, "immutable"}},
-	{core.ErrOverloaded, ErrorClass{http.StatusTooManyRequests, "overloaded"}},
-	{core.ErrUnauthenticated, ErrorClass{http.StatusUnauthorized, "unauthenticated"}},
-	{core.ErrForbidden, ErrorClass{http.StatusForbidden, "forbidden"}},
-	{core.ErrKeyExpired, ErrorClass{http.StatusBadRequest, "key_expired"}},
-	{core.ErrFenced, ErrorClass{http.StatusServiceUnavailable, "unavailable"}},
-	{core.ErrConflict, ErrorClass{http.StatusServiceUnavailable, "unavailable"}},
-	{core.ErrWrongNode, ErrorClass{http.StatusServiceUnavailable, "unavailable"}},
-	{context.DeadlineExceeded, ErrorClass{http.StatusServiceUnavailable, "outcome_unknown"}},
-	{context.Canceled, ErrorClass{http.StatusServiceUnavailable, "outcome_unknown"}},
+// statusByCode has each code of access.GetErrorCode.
+var statusByCode = map[string]int{
+	"outcome_unknown":       http.StatusServiceUnavailable,
+	"incomplete_body":       http.StatusBadRequest,
+	"range_not_satisfiable": http.StatusRequestedRangeNotSatisfiable,
+	"method_not_allowed":    http.StatusMethodNotAllowed,
+	"failed_dependency":     http.StatusFailedDependency,
+	"hash_required":         http.StatusPreconditionRequired,
+	"unavailable":           http.StatusServiceUnavailable,
+	"invalid_argument":      http.StatusBadRequest,
+	"invalid_path":          http.StatusBadRequest,
+	"too_large":             http.StatusRequestEntityTooLarge,
+	"not_found":             http.StatusNotFound,
+	"precondition_failed":   http.StatusPreconditionFailed,
+	"hash_mismatch":         http.StatusBadRequest,
+	"size_mismatch":         http.StatusBadRequest,
+	"content_missing":       http.StatusNotFound,
+	"corrupt":               http.StatusInternalServerError,
+	"no_space_unrecorded":   http.StatusInsufficientStorage,
+	"no_space":              http.StatusInsufficientStorage,
+	"quota_exceeded":        http.StatusInsufficientStorage,
+	"immutable":             http.StatusConflict,
+	"overloaded":            http.StatusTooManyRequests,
+	"unauthenticated":       http.StatusUnauthorized,
+	"forbidden":             http.StatusForbidden,
+	"key_expired":           http.StatusBadRequest,
+	"internal":              http.StatusInternalServerError,
 }
 
 // ClassifyError maps err to its status and code. An unclassified error is a 500.
 func ClassifyError(err error) ErrorClass {
-	for _, entry := range errorClasses {
-		if errors.Is(err, entry.err) {
-			return entry.class
-		}
-	}
-	return ErrorClass{http.StatusInternalServerError, "internal"}
+	code := access.GetErrorCode(err)
+	return ErrorClass{statusByCode[code], code}
 }
 
 // PrepareError classifies err, records it for the request log and sets Retry-After if a retry can
 // succeed. The caller then writes the status and a body in its protocol's format.
 func PrepareError(w http.ResponseWriter, err error) ErrorClass {
 	RecordError(w, err)
-	if IsTransient(err) {
+	if access.IsTransient(err) {
 		w.Header().Set("Retry-After", "1")
 	}
 	return ClassifyError(err)

@@ -5,12 +5,13 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 )
 
 // ParseRange resolves a Range header against a file of size bytes. As RFC 9110 permits, a header
 // that is malformed or has several ranges selects the whole file, with isPartial false. A range
-// that selects no byte is ErrRangeNotSatisfiable.
+// that selects no byte is access.ErrRangeNotSatisfiable.
 func ParseRange(header string, size int64) (selected volume.Range, isPartial bool, err error) {
 	whole := volume.Range{Length: size}
 	unit, specification, _ := strings.Cut(header, "=")
@@ -29,7 +30,7 @@ func ParseRange(header string, size int64) (selected volume.Range, isPartial boo
 		return whole, false, nil
 	}
 	if first >= size {
-		return volume.Range{}, false, fmt.Errorf("%w: %.80q of %d bytes", ErrRangeNotSatisfiable, header, size)
+		return volume.Range{}, false, fmt.Errorf("%w: %.80q of %d bytes", access.ErrRangeNotSatisfiable, header, size)
 	}
 	return volume.Range{Offset: first, Length: min(last, size-1) - first + 1}, true, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 )
 
@@ -27,7 +28,7 @@ func FuzzParseRange(f *testing.F) {
 		selected, isPartial, err := ParseRange(header, int64(size))
 		switch {
 		case err != nil:
-			require.ErrorIs(t, err, ErrRangeNotSatisfiable)
+			require.ErrorIs(t, err, access.ErrRangeNotSatisfiable)
 		case isPartial:
 			require.True(t, selected.Offset >= 0 && selected.Length > 0 &&
 				selected.Length <= int64(size)-selected.Offset)

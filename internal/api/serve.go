@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -19,21 +20,21 @@ import (
 // Every Attributes.Metadata entry becomes a header. Then amendHeader, if not nil, may change the
 // headers; it sees Content-Range if the response is partial.
 func ServeFile(
-	w http.ResponseWriter, r *http.Request, source FileSource, path core.Path, amendHeader func(http.Header, core.File),
+	w http.ResponseWriter, r *http.Request, source access.FileSource, path core.Path, amendHeader func(http.Header, core.File),
 ) error {
 	return serveRead(w, r, source, path, &fileRead{header: r.Header}, amendHeader)
 }
 
 // ServeEncodedFile is ServeFile, except that a client which asks for zstd frames gets content as it is stored.
 func ServeEncodedFile(
-	w http.ResponseWriter, r *http.Request, source FileSource, path core.Path, amendHeader func(http.Header, core.File),
+	w http.ResponseWriter, r *http.Request, source access.FileSource, path core.Path, amendHeader func(http.Header, core.File),
 ) error {
 	w.Header().Set("Vary", "Accept-Encoding, "+wire.AcceptFramesHeader)
 	return serveRead(w, r, source, path, &fileRead{header: r.Header, acceptsZstd: acceptsZstd(r.Header)}, amendHeader)
 }
 
 func serveRead(
-	w http.ResponseWriter, r *http.Request, source FileSource, path core.Path,
+	w http.ResponseWriter, r *http.Request, source access.FileSource, path core.Path,
 	read *fileRead, amendHeader func(http.Header, core.File),
 ) error {
 	body, err := read.openBody(r, source, path)
@@ -44,7 +45,7 @@ func serveRead(
 	switch {
 	case errors.Is(err, errNotModified):
 		status = http.StatusNotModified
-	case errors.Is(err, ErrRangeNotSatisfiable):
+	case errors.Is(err, access.ErrRangeNotSatisfiable):
 		header.Set("Content-Range", fmt.Sprintf("bytes */%d", read.file.Size))
 		return err
 	case err != nil:
@@ -80,7 +81,7 @@ type fileRead struct {
 }
 
 // openBody returns a nil reader for HEAD.
-func (f *fileRead) openBody(r *http.Request, source FileSource, path core.Path) (io.ReadCloser, error) {
+func (f *fileRead) openBody(r *http.Request, source access.FileSource, path core.Path) (io.ReadCloser, error) {
 	if r.Method == http.MethodHead {
 		file, err := source.Stat(r.Context(), path)
 		if err == nil {

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/platform/rawsocket"
 )
 
@@ -30,7 +30,7 @@ var batchBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, b
 func batchResponses(handler http.Handler) http.HandlerFunc {
 	longQueues := semaphore.NewWeighted(maxLongQueueCount)
 	return func(w http.ResponseWriter, r *http.Request) {
-		used, isTracked := api.GetConnection(r.Context()).(*connection)
+		used, isTracked := access.GetConnection(r.Context()).(*connection)
 		if isTracked && r.ProtoMajor == 1 && r.Method == http.MethodGet {
 			conn := unwrapConn(used.conn).(*batchingConn)
 			writer := &batchingWriter{

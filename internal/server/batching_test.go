@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 )
 
 // countSentSegments returns the TCP segments with new data that conn has sent.
@@ -44,7 +44,7 @@ func TestSmallResponseIsOneSegment(t *testing.T) {
 		t.Run(scheme, func(t *testing.T) {
 			segmentCounts := make(chan uint32, 1)
 			handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				conn := unwrapConn(api.GetConnection(r.Context()).(*connection).conn).(*batchingConn)
+				conn := unwrapConn(access.GetConnection(r.Context()).(*connection).conn).(*batchingConn)
 				previousCount := countSentSegments(t, conn)
 				size, _ := strconv.Atoi(r.URL.RawQuery)
 				w.Header().Set("Content-Length", r.URL.RawQuery)

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -68,7 +68,7 @@ func (t *connectionTable) addConnection(ctx context.Context, conn net.Conn) cont
 			return ctx
 		}
 	}
-	return api.WithConnection(ctx, added)
+	return access.WithConnection(ctx, added)
 }
 
 func (t *connectionTable) tryAdd(added *connection) bool {
@@ -124,7 +124,7 @@ func (t *connectionTable) recordState(conn net.Conn, state http.ConnState) {
 // net/http has drained the body, which a refused client can delay.
 func (t *connectionTable) trackRequests(handler http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if used, ok := api.GetConnection(r.Context()).(*connection); ok {
+		if used, ok := access.GetConnection(r.Context()).(*connection); ok {
 			t.addRequests(used, 1)
 			defer t.addRequests(used, -1)
 		}
@@ -144,7 +144,7 @@ func (t *connectionTable) addRequests(used *connection, delta int) {
 	}
 }
 
-// MarkAuthenticated implements api.Connection.
+// MarkAuthenticated implements access.Connection.
 func (c *connection) MarkAuthenticated() {
 	if c.isAuthenticated.Load() {
 		return

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
@@ -39,7 +39,7 @@ func TestFullTableEvictsUnauthenticatedThenIdleConnections(t *testing.T) {
 			require.Equal(t, expectedWait, time.Since(start))
 			handler := table.trackRequests(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 				if hasToken {
-					assert.NoError(t, api.Admit(requestCtx, &auth.Token{}))
+					assert.NoError(t, access.Admit(requestCtx, &auth.Token{}))
 				}
 				<-requestCtx.Done()
 			}))

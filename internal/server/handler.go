@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/admin"
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/api/native"
@@ -62,11 +63,11 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	counters.Register(metrics)
 	return gateway.New(gateway.Config{
-		Native:      native.NewHandler(local.Volume, local.Mirror),
+		Native:      native.NewHandler(access.NewGate(local.Volume, local.Mirror)),
 		OCI:         registry,
 		S3:          s3.NewHandler(s3Config),
 		Admin:       administration,
-		StatusPage:  statuspage.NewHandler(local.Volume, local.Mirror),
+		StatusPage:  statuspage.NewHandler(access.NewGate(local.Volume, local.Mirror)),
 		Traffic:     &local.Control.Traffic,
 		Load:        &local.Control.Requests,
 		CheckReady:  local.CheckReady,

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 )
 
 // net/http closes a connection whose request body was not read. The kernel then answers further bytes with a reset,
@@ -23,7 +23,7 @@ const (
 // lingerAfterBodies marks the connection of an HTTP/1 request with a body, until updateLinger finds it reusable.
 func lingerAfterBodies(handler http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		used, isTracked := api.GetConnection(r.Context()).(*connection)
+		used, isTracked := access.GetConnection(r.Context()).(*connection)
 		if !isTracked {
 			handler.ServeHTTP(w, r)
 			return

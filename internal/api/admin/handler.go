@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/background/fsck"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -44,7 +45,7 @@ type Config struct {
 	Mirror     *control.Mirror
 	Router     *routing.Router
 	Fsck       *fsck.Checker
-	Volume     api.Volume
+	Volume     access.Volume
 	Logger     *slog.Logger
 }
 
@@ -121,9 +122,15 @@ func NewHandler(config Config) *Handler {
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.mux.ServeHTTP(w, r) }
 
 func (h *Handler) addRoute(pattern string, grants auth.Grant, handler http.Handler) {
+	gate := access.NewGate(h.config.Volume, h.config.Mirror)
 	h.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		token, err := api.Authenticate(r, h.config.Mirror)
-		if err == nil && !token.HasGrant(grants) {
+		session, err := api.Authenticate(r, gate)
+		if err != nil {
+			api.WriteError(w, err)
+			return
+		}
+		token := session.GetToken()
+		if !token.HasGrant(grants) {
 			err = token.Authorize(grants, "")
 		}
 		isChange := grants == auth.Admin && r.Method != http.MethodGet && r.Method != http.MethodHead

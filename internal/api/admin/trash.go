@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/api/oci"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -196,7 +196,7 @@ func (h *Handler) purgeNamed(ctx context.Context, name core.Path) (int, error) {
 		return purgePath(imagePath)
 	}
 	_, err = h.resolveStored(ctx, imagePath)
-	if api.IgnoreNotFound(err) != nil {
+	if access.IgnoreNotFound(err) != nil {
 		return 0, err
 	}
 	// A manifest takes its layers with it and, unless it is stored again, the tags that nothing could restore.
@@ -219,7 +219,7 @@ func (h *Handler) purgeSelected(
 			return count, err
 		}
 		page = slices.DeleteFunc(page, func(trashed namespace.TrashedFile) bool { return !isSelected(&trashed.File) })
-		errs := api.DeleteConcurrently(page, func(trashed namespace.TrashedFile) error {
+		errs := access.DeleteConcurrently(page, func(trashed namespace.TrashedFile) error {
 			return h.config.Volume.PurgeTrashed(ctx, trashed.File.Path, trashed.File.Ref)
 		})
 		if err := cmp.Or(errs...); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
@@ -20,7 +21,7 @@ import (
 // answers a GET without end, and reports the start and the error of that transfer.
 func newTransferHandler(events chan<- error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		err := api.Admit(r.Context(), &auth.Token{ID: r.URL.Path})
+		err := access.Admit(r.Context(), &auth.Token{ID: r.URL.Path})
 		if err != nil {
 			api.WriteError(w, err)
 		}
@@ -77,7 +78,7 @@ func TestReadinessReportsABusyNode(t *testing.T) {
 	admitted := make(chan error)
 	handler := New(Config{
 		S3: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			admitted <- api.Admit(r.Context(), &auth.Token{})
+			admitted <- access.Admit(r.Context(), &auth.Token{})
 			<-t.Context().Done()
 		}),
 		CheckReady: func(context.Context) error { return nil },

@@ -16,6 +16,8 @@ import (
 const (
 	maxMethodLength = 16
 	maxErrorLength  = 4 << 10
+	// expectedTimingCount is the number of steps, and of peers, of a typical save.
+	expectedTimingCount = 6
 )
 
 // logEntry describes one request. It has no header and no query, which may hold a secret or a signature.
@@ -73,7 +75,7 @@ func (g *gateway) buildLogEntry(record *recorder) *logEntry {
 		FrontEnd: record.frontEnd, Operation: record.operation, Method: truncateText(r.Method, maxMethodLength),
 		Path: getLoggedPath(r), Status: record.status, Microseconds: record.duration.Microseconds(),
 		ReceivedBytes: record.body.byteCount.Load(), SentBytes: record.sentBytes,
-		Steps: make(timings, 0, expectedTimerCount/2), Peers: make(timings, 0, expectedTimerCount/2),
+		Steps: make(timings, 0, expectedTimingCount), Peers: make(timings, 0, expectedTimingCount),
 	}
 	if record.err != nil {
 		entry.Error = truncateText(record.err.Error(), maxErrorLength)

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
-	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/tracing"
@@ -18,9 +18,6 @@ import (
 
 // statusClientClosed labels a request that failed after its client disconnected, as in nginx.
 const statusClientClosed = 499
-
-// expectedTimerCount is the number of steps and peers of a typical save.
-const expectedTimerCount = 12
 
 // writeTimeoutPerByte lets a client read as slowly as 5 kB/s.
 const writeTimeoutPerByte = 200 * time.Microsecond
@@ -64,16 +61,14 @@ func newRecorder(w http.ResponseWriter, r *http.Request, controller *admission.C
 	if r.Trailer == nil && r.ContentLength < 0 {
 		r.Trailer = http.Header{} // net/http would otherwise give undeclared trailers to r, but not to its copy.
 	}
-	ctx, admitted := controller.StartRequest(r.Context(), record, estimateOverhead(r))
+	verification := r.Header.Get(wire.VerifyDuplicatesHeader)
 	record.start = time.Now()
-	ctx, record.trace = tracing.StartTrace(ctx, expectedTimerCount)
-	if r.Header.Get(wire.KeepLastReadHeader) == "true" {
-		ctx = volume.KeepLastRead(ctx)
-	}
-	if value := r.Header.Get(wire.VerifyDuplicatesHeader); value != "" && value != "false" {
-		ctx = volume.VerifyDuplicates(ctx)
-	}
-	record.request, record.admitted = *r.WithContext(ctx), admitted
+	ctx, started := access.StartRequest(r.Context(), controller, access.RequestOptions{
+		Client: record, OverheadBytes: estimateOverhead(r),
+		KeepsLastRead:      r.Header.Get(wire.KeepLastReadHeader) == "true",
+		VerifiesDuplicates: verification != "" && verification != "false",
+	})
+	record.request, record.admitted, record.trace = *r.WithContext(ctx), started.Admitted, started.Trace
 	if r.Body != http.NoBody {
 		record.body = countingBody{ReadCloser: r.Body, record: record}
 		record.request.Body = &record.body

@@ -8,12 +8,9 @@ import (
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/text/encoding/charmap"
 
-	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
-
-// storedMetadataPrefix starts the keys of user metadata in core.Attributes.Metadata.
-var storedMetadataPrefix = strings.ToLower(wire.MetadataPrefix)
 
 // buildAttributes accepts only names and values that a read can return unchanged, in headers and in JSON.
 func buildAttributes(contentType string, metadata map[string]string) (core.Attributes, error) {
@@ -30,7 +27,7 @@ func buildAttributes(contentType string, metadata map[string]string) (core.Attri
 			return attributes, fmt.Errorf("%w: metadata %.80q: %.80q is not a valid header",
 				core.ErrInvalid, name, value)
 		}
-		attributes.Metadata[storedMetadataPrefix+strings.ToLower(name)] = value
+		attributes.Metadata[access.UserMetadataPrefix+strings.ToLower(name)] = value
 	}
 	return attributes, nil
 }
@@ -46,7 +43,7 @@ func extractUserMetadata(attributes core.Attributes) map[string]string {
 	}
 	metadata := map[string]string{}
 	for key, value := range attributes.Metadata {
-		if name, ok := strings.CutPrefix(key, storedMetadataPrefix); ok {
+		if name, ok := strings.CutPrefix(key, access.UserMetadataPrefix); ok {
 			metadata[name] = decodeHeaderValue(value)
 		}
 	}

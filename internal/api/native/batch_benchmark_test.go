@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -19,7 +19,7 @@ import (
 )
 
 // acceptingVolume leaves only the cost of the front end.
-type acceptingVolume struct{ api.Volume }
+type acceptingVolume struct{ access.Volume }
 
 func (acceptingVolume) LinkAll(_ context.Context, requests []volume.LinkRequest) []volume.SaveOutcome {
 	outcomes := make([]volume.SaveOutcome, len(requests))
@@ -49,7 +49,9 @@ func newLinkBatch(t testing.TB, route string) (serve func()) {
 		require.NoError(t, err)
 		body = append(body, encoded...)
 	}
-	frontEnd := handler{volume: acceptingVolume{}, token: new(auth.NewToken("", auth.AllGrants))}
+	session, err := access.NewGate(acceptingVolume{}, nil).Admit(t.Context(), new(auth.NewToken("", auth.AllGrants)))
+	require.NoError(t, err)
+	frontEnd := handler{session}
 	return func() {
 		request := httptest.NewRequest(http.MethodPost, route, bytes.NewReader(body))
 		request.Header = http.Header{wire.KeyHeader: {"key"}, wire.KeyExpiresHeader: {"1"}}

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 )
 
@@ -19,7 +20,7 @@ import (
 const maxLineLength = 64 << 10
 
 var jsonFormat = batchFormat{
-	maxWriteCount: wire.MaxBatchOperations, parseWrite: parseJSONWrite, writeResults: handler.writeJSONResults,
+	maxWriteCount: wire.MaxBatchOperations, parseWrite: parseJSONWrite, writeResults: writeJSONResults,
 }
 
 // jsonResult has the status and the body that the operation would get as a request of its own.
@@ -29,16 +30,16 @@ type jsonResult struct {
 	*api.ErrorBody
 }
 
-func (h handler) writeJSONResults(w http.ResponseWriter, writes []*batchWrite) {
+func writeJSONResults(w http.ResponseWriter, writes []*access.Write) {
 	response := startJSONObject(w)
 	response.writeArray("results", len(writes), func(index int) any {
 		write := writes[index]
-		status, failure := write.getStatus()
+		status, failure := getStatus(write)
 		result := jsonResult{Status: status}
 		if write.Err != nil {
 			result.ErrorBody = &failure
-		} else if write.kind != wire.Delete {
-			result.saveBody = h.newSaveBody(&write.preparedWrite, write.SaveResult)
+		} else if write.GetKind() != wire.Delete {
+			result.saveBody = newSaveBody(&write.SaveResult)
 		}
 		return &result
 	})
@@ -83,7 +84,7 @@ func decodeLine(line []byte, operation *wire.Operation) error {
 }
 
 func validateKind(kind string) error {
-	if requiredGrants[kind] == 0 {
+	if !access.IsWriteKind(kind) {
 		return fmt.Errorf("op %.40q is not one of put, link, try-link, copy, delete", kind)
 	}
 	return nil

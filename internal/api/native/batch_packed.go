@@ -8,12 +8,13 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 var packedFormat = batchFormat{
-	maxWriteCount: wire.MaxPackedItems, parseWrite: parsePackedWrite, writeResults: handler.writePackedResults,
+	maxWriteCount: wire.MaxPackedItems, parseWrite: parsePackedWrite, writeResults: writePackedResults,
 }
 
 // decodeItem decodes the first item of body, and refuses one that has more than maxFieldCount fields.
@@ -57,16 +58,16 @@ func listNonEmpty(value string) []string {
 	return []string{value}
 }
 
-func (h handler) writePackedResults(w http.ResponseWriter, writes []*batchWrite) {
+func writePackedResults(w http.ResponseWriter, writes []*access.Write) {
 	w.Header().Set("Content-Type", wire.PackedContentType)
 	output := msgp.NewWriterSize(w, jsonFlushSize)
 	var result wire.PackedResult
 	for _, write := range writes {
-		result = newPackedResult(write.getStatus())
+		result = newPackedResult(getStatus(write))
 		if result.Status == http.StatusCreated {
 			describeContent(&result, &write.File)
-			result.Deduplicated = h.isDeduplicationVisible(&write.preparedWrite, write.SaveResult)
-			if write.kind == wire.Copy {
+			result.Deduplicated = write.Deduplicated
+			if write.GetKind() == wire.Copy {
 				describeAttributes(&result, write.File.Attributes)
 			}
 		}

@@ -1,21 +1,22 @@
 package native
 
 import (
-	"context"
+	"cmp"
 	"fmt"
 	"io"
-	"iter"
 	"net/http"
 	"sync"
 
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 )
 
 // resultBufferSize lets dozens of small files share one write to the socket.
@@ -28,7 +29,7 @@ var (
 		core.ErrTooLarge, wire.MaxPackedFileSize)
 )
 
-// batchRead is one item of a batch read. err is set if it is invalid or forbidden.
+// batchRead is one item of a batch read. err replaces path if its condition is invalid.
 type batchRead struct {
 	path core.Path
 	// known, if nonzero, is a content that the client has.
@@ -49,8 +50,14 @@ func (h handler) serveBatchRead(w http.ResponseWriter, r *http.Request) error {
 	defer output.Reset(nil)
 	output.Reset(w)
 
-	for read, outcome := range h.readFiles(r.Context(), reads) {
-		result, failure := buildReadResult(read, &outcome)
+	request := volume.GetAllRequest{
+		Paths: batching.Map(reads, func(read batchRead) core.Path { return read.path }), AcceptsZstd: true,
+		IsSkipped: func(index int, file core.File) bool {
+			return file.Fingerprint == reads[index].known || file.Size > wire.MaxPackedFileSize
+		},
+	}
+	for index, outcome := range h.session.GetAll(r.Context(), request) {
+		result, failure := buildReadResult(&reads[index], &outcome)
 		if failure != nil {
 			recordItemError(w, failure)
 			result = newPackedResult(describeError(failure))
@@ -83,53 +90,24 @@ func (h handler) prepareReads(w http.ResponseWriter, r *http.Request) (reads []b
 		if body, err = decodeItem(body, item, wire.PackedReadFieldCount); err != nil {
 			return nil, fmt.Errorf("%w: operation %d: %.300w", core.ErrInvalid, len(reads)+1, err)
 		}
-		var read batchRead
-		if read.path, read.err = h.authorizePath(auth.Read, item.Path); read.err == nil && item.IfNoneMatch != "" {
-			read.known, read.err = core.ParseFingerprint(item.IfNoneMatch)
+		read := batchRead{path: core.Path(item.Path)}
+		if item.IfNoneMatch != "" {
+			if read.known, err = core.ParseFingerprint(item.IfNoneMatch); err != nil {
+				_, pathErr := h.session.AuthorizePath(auth.Read, item.Path)
+				read = batchRead{err: cmp.Or(pathErr, err)} // The session reads nothing for an empty path.
+			}
 		}
 		reads = append(reads, read)
 	}
 	memory := admission.NewReservation(r.Context())
-	byteCount := resultBufferSize + textMemoryFactor*bodySize + batchItemCost*int64(len(reads))
+	byteCount := resultBufferSize + access.TextMemoryFactor*bodySize + access.BatchItemCost*int64(len(reads))
 	return reads, memory.GrowDecoded(r.Context(), byteCount, bodySize)
-}
-
-// readFiles yields each of reads with its outcome, in order.
-func (h handler) readFiles(ctx context.Context, reads []batchRead) iter.Seq2[*batchRead, volume.ReadOutcome] {
-	return func(yield func(*batchRead, volume.ReadOutcome) bool) {
-		request := volume.GetAllRequest{AcceptsZstd: true}
-		var validIndexes []int
-		for index, read := range reads {
-			if read.err == nil {
-				request.Paths, validIndexes = append(request.Paths, read.path), append(validIndexes, index)
-			}
-		}
-		request.IsSkipped = func(index int, file core.File) bool {
-			return file.Fingerprint == reads[validIndexes[index]].known || file.Size > wire.MaxPackedFileSize
-		}
-		nextIndex := 0
-		yieldRefused := func(endIndex int) bool {
-			for ; nextIndex < endIndex; nextIndex++ {
-				if !yield(&reads[nextIndex], volume.ReadOutcome{Err: reads[nextIndex].err}) {
-					return false
-				}
-			}
-			return true
-		}
-		for index, outcome := range h.volume.GetAll(ctx, request) {
-			if !yieldRefused(validIndexes[index]) || !yield(&reads[nextIndex], outcome) {
-				return
-			}
-			nextIndex++
-		}
-		yieldRefused(len(reads))
-	}
 }
 
 func buildReadResult(read *batchRead, outcome *volume.ReadOutcome) (result wire.PackedResult, err error) {
 	switch {
 	case outcome.Err != nil:
-		return result, outcome.Err
+		return result, cmp.Or(read.err, outcome.Err)
 	case outcome.File.Fingerprint == read.known:
 		result.Status = http.StatusNotModified
 	case outcome.File.Size > wire.MaxPackedFileSize:

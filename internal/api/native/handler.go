@@ -9,17 +9,17 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 // NewHandler returns the handler of /v1/files and /v1/batch.
-func NewHandler(volume api.Volume, tokens auth.TokenSource) http.Handler {
+func NewHandler(gate *access.Gate) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		token, err := api.Authenticate(r, tokens)
+		session, err := api.Authenticate(r, gate)
 		if err == nil {
-			err = handler{volume: volume, token: token}.routeRequest(w, r)
+			err = handler{session}.routeRequest(w, r)
 		}
 		if errors.Is(err, core.ErrUnauthenticated) {
 			// wget sends its password only after this challenge. The routes that the status page calls
@@ -33,10 +33,7 @@ func NewHandler(volume api.Volume, tokens auth.TokenSource) http.Handler {
 }
 
 // handler serves one authenticated request. A method that returns an error has sent nothing.
-type handler struct {
-	volume api.Volume
-	token  *auth.Token
-}
+type handler struct{ session *access.Session }
 
 func (h handler) routeRequest(w http.ResponseWriter, r *http.Request) error {
 	if path, ok := strings.CutPrefix(r.URL.Path, wire.FilesRoute+"/"); ok {
@@ -70,14 +67,5 @@ func (h handler) routeRequest(w http.ResponseWriter, r *http.Request) error {
 
 func rejectMethod(w http.ResponseWriter, r *http.Request, allowed string) error {
 	w.Header().Set("Allow", allowed)
-	return fmt.Errorf("%w: %.20q is not one of %s", api.ErrMethodNotAllowed, r.Method, allowed)
-}
-
-// authorizePath validates a user's path and checks that the token has grants on it.
-func (h handler) authorizePath(grants auth.Grant, text string) (core.Path, error) {
-	path, err := core.ParsePath(text)
-	if err != nil {
-		return "", err
-	}
-	return path, h.token.Authorize(grants, path)
+	return fmt.Errorf("%w: %.20q is not one of %s", access.ErrMethodNotAllowed, r.Method, allowed)
 }

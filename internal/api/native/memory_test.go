@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/native"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -47,7 +47,7 @@ func postWithMemory(cluster *nodetest.Cluster, memoryBytes int64, route, body st
 	}
 	ctx, admitted := recorder.controller.StartRequest(request.Context(), nil, 0)
 	defer admitted.Finish()
-	native.NewHandler(cluster.Nodes[0].Volume, cluster.Nodes[0].Mirror).ServeHTTP(recorder, request.WithContext(ctx))
+	native.NewHandler(access.NewGate(cluster.Nodes[0].Volume, cluster.Nodes[0].Mirror)).ServeHTTP(recorder, request.WithContext(ctx))
 	return recorder
 }
 
@@ -66,7 +66,7 @@ func TestRequestsReserveTheStoredAttributesThatTheyRead(t *testing.T) {
 		for index := range fileCount {
 			fmt.Fprintf(&copies, `{"op":"copy","path":"copies/%d","source":"m"}`+"\n", index)
 		}
-		_, err := api.SaveMarker(t.Context(), files, source)
+		_, err := access.SaveMarker(t.Context(), files, source)
 		require.NoError(t, err)
 		trash := func() (core.Policies, core.PolicyVersion) {
 			return core.Policies{{Prefix: "copies/", TrashAge: time.Hour}}, core.PolicyVersion{Sequence: 100}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/native"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -23,7 +23,7 @@ import (
 
 // interceptedVolume lets a test act between the steps of a request.
 type interceptedVolume struct {
-	api.Volume
+	access.Volume
 	// afterCopy runs once, after the copies of the next batch.
 	afterCopy atomic.Pointer[func(context.Context)]
 	// refusal fails the next Link, Put, DeleteAll or RecallAll.
@@ -72,7 +72,7 @@ func formatMove(source, target string) string {
 func TestOutcomesOfInterleavedWrites(t *testing.T) {
 	cluster, _ := nativetest.Start(t)
 	intercepted := &interceptedVolume{Volume: cluster.Nodes[0].Volume}
-	server := httptest.NewServer(native.NewHandler(intercepted, cluster.Nodes[0].Mirror))
+	server := httptest.NewServer(native.NewHandler(access.NewGate(intercepted, cluster.Nodes[0].Mirror)))
 	defer server.Close()
 	runCase := func(name string, test func(c caller, key []string)) {
 		t.Run(name, func(t *testing.T) {

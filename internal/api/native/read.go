@@ -12,7 +12,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 type fileBody struct {
@@ -40,11 +39,11 @@ func newFileBody(file core.File) fileBody {
 }
 
 func (h handler) serveFile(w http.ResponseWriter, r *http.Request, text string) error {
-	path, err := h.authorizePath(auth.Read, text)
+	path, err := core.ParsePath(text)
 	if err != nil {
 		return err
 	}
-	return api.ServeEncodedFile(w, r, h.volume, path, func(header http.Header, file core.File) {
+	return api.ServeEncodedFile(w, r, h.session, path, func(header http.Header, file core.File) {
 		if r.Header.Get(wire.DescribeFileHeader) == "true" {
 			description, _ := json.Marshal(newFileBody(file)) // never fails for this type
 			header.Set(wire.FileDescriptionHeader, base64.StdEncoding.EncodeToString(description))
@@ -58,10 +57,7 @@ func (h handler) serveListing(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := h.token.Authorize(auth.Read, request.Prefix); err != nil {
-		return err
-	}
-	listing, err := h.volume.List(r.Context(), request)
+	listing, err := h.session.List(r.Context(), request)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -72,7 +73,7 @@ func restoreHeader(target *volume.Target, token *auth.Token, name, value string)
 		target.Attributes.ContentType = value
 		return nil
 	}
-	if !strings.HasPrefix(name, storedMetadataPrefix) {
+	if !strings.HasPrefix(name, access.UserMetadataPrefix) {
 		if err := token.Authorize(auth.Admin, target.Path); err != nil {
 			return err
 		}
@@ -101,7 +102,7 @@ func listLatin1Headers(attributes core.Attributes) (names []string) {
 // extractStoredHeaders returns the metadata that extractUserMetadata omits.
 func extractStoredHeaders(attributes core.Attributes) (headers map[string]string) {
 	for key, value := range attributes.Metadata {
-		if strings.HasPrefix(key, storedMetadataPrefix) {
+		if strings.HasPrefix(key, access.UserMetadataPrefix) {
 			continue
 		}
 		if headers == nil {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/native"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -19,7 +19,7 @@ import (
 
 // reclaimingVolume finds no content for a batch of links once isReclaimed is set.
 type reclaimingVolume struct {
-	api.Volume
+	access.Volume
 	isReclaimed atomic.Bool
 }
 
@@ -42,7 +42,7 @@ func (c caller) sendPackedWrite(write wire.PackedWrite, headers []string) (resul
 func TestRepeatedTryLinkKeepsItsResultAfterReclamation(t *testing.T) {
 	cluster, _ := nativetest.Start(t)
 	files := &reclaimingVolume{Volume: cluster.Nodes[0].Volume}
-	server := httptest.NewServer(native.NewHandler(files, cluster.Nodes[0].Mirror))
+	server := httptest.NewServer(native.NewHandler(access.NewGate(files, cluster.Nodes[0].Mirror)))
 	defer server.Close()
 	caller{t, server.URL, cluster.RootToken.FormatBearer()}.expectStatus(201, "PUT files/original", "content")
 	for _, kind := range []string{wire.Link, wire.AdvisoryLink} {

@@ -9,7 +9,7 @@ import (
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
@@ -40,7 +40,7 @@ func (r repository) clearUploadMarks(ctx context.Context, m *manifest) error {
 		for range maxPushAttempts { // A HEAD renews a lease with its mark.
 			lease, err := r.volume.Stat(ctx, r.getLeasePath(blob.Digest))
 			if err != nil || !namespace.HasUploadMark(&lease) {
-				return api.IgnoreNotFound(err)
+				return access.IgnoreNotFound(err)
 			}
 			target := r.newLeaseTarget(blob.Digest, core.Precondition{Ref: lease.Ref})
 			target.Modified, target.Attributes.Expires, target.Lifetime = lease.Modified, lease.Attributes.Expires, 0
@@ -143,7 +143,7 @@ func (r repository) deleteLease(ctx context.Context, blobDigest digest.Digest, l
 			return err
 		}
 		if _, err := r.volume.Stat(ctx, pin.Path); err != nil {
-			return api.IgnoreNotFound(err)
+			return access.IgnoreNotFound(err)
 		}
 		return fmt.Errorf("%w: %s is referenced by a concurrent push", errBlobInUse, blobDigest)
 	})

@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // purgeCancelingVolume cancels the request after each purge.
 type purgeCancelingVolume struct {
-	api.Volume
+	access.Volume
 	cancel context.CancelFunc
 }
 

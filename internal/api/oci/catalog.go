@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
@@ -18,9 +19,6 @@ const maxCatalogPageSize = 1000
 
 // serveCatalog lists the repositories that the token can read.
 func (c *call) serveCatalog(ctx context.Context) error {
-	if !c.token.HasGrant(auth.Read) {
-		return c.token.Authorize(auth.Read, "")
-	}
 	last, limit, err := c.parsePage(maxCatalogPageSize)
 	if err != nil {
 		return err
@@ -45,7 +43,7 @@ func (c *call) serveCatalog(ctx context.Context) error {
 // walkRepositories yields the repositories under prefixes that have a manifest and a name above after,
 // in byte order. An error is the last item.
 func walkRepositories(
-	ctx context.Context, volume api.Volume, prefixes []core.Path, after string,
+	ctx context.Context, volume access.Volume, prefixes []core.Path, after string,
 ) iter.Seq2[repository, error] {
 	return func(yield func(repository, error) bool) {
 		for {
@@ -75,7 +73,7 @@ func walkRepositories(
 // listCandidateNames returns sorted names, among them all repositories under prefixes that are above
 // after and at most next. An empty next is no bound.
 func listCandidateNames(
-	ctx context.Context, volume api.Volume, prefixes []core.Path, after string,
+	ctx context.Context, volume access.Volume, prefixes []core.Path, after string,
 ) (names []string, next string, _ error) {
 	if strings.Contains(after, ":") {
 		return nil, "", fmt.Errorf("%w: the start of the page, %.300q, contains a colon", errNameInvalid, after)

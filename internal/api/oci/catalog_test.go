@@ -10,7 +10,7 @@ import (
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -38,7 +38,7 @@ func TestCatalog(t *testing.T) {
 	}
 	require.NoError(t, runParallel(names, func(_ int, name string) error {
 		target := volume.Target{Path: repository{name: name}.getManifestPath("sha256:0")}
-		_, err := api.SaveMarker(t.Context(), c.getVolume(), target)
+		_, err := access.SaveMarker(t.Context(), c.getVolume(), target)
 		return err
 	}))
 	c.pushBlob("team/no-manifest", []byte("blob"))

@@ -13,7 +13,7 @@ import (
 
 	"github.com/opencontainers/go-digest"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
@@ -72,7 +72,7 @@ func (c *call) linkOrClaim(ctx context.Context, blobDigest digest.Digest) (core.
 	} else if !errors.Is(err, core.ErrContentMissing) {
 		return result.File, err
 	}
-	_, err = api.SaveMarker(ctx, c.volume, volume.Target{
+	_, err = access.SaveMarker(ctx, c.volume, volume.Target{
 		Path:       c.getClaimPrefix() + core.Path(fingerprint.String()),
 		Attributes: core.Attributes{Metadata: map[string]string{keyClaimant: claimant}},
 		Lifetime:   claimMarkerLifetime,

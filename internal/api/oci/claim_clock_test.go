@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
@@ -49,7 +49,7 @@ func TestClaimMarkerFromAFastClockHidesNoLaterOne(t *testing.T) {
 			offset.Store(int64(clockLead))
 			time.Sleep(5 * time.Second)
 			target := volume.Target{Path: c.getClaimPrefix() + name, Lifetime: claimMarkerLifetime}
-			_, err := api.SaveMarker(t.Context(), c.volume, target)
+			_, err := access.SaveMarker(t.Context(), c.volume, target)
 			require.NoError(t, err)
 		}
 		saveMarker("outdated", 24*time.Hour)

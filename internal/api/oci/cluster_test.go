@@ -14,7 +14,7 @@ import (
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
@@ -37,7 +37,7 @@ func startCluster(t *testing.T) testClient {
 	return c.withToken(auth.AllGrants)
 }
 
-func (c testClient) withVolume(volume api.Volume) testClient {
+func (c testClient) withVolume(volume access.Volume) testClient {
 	mirror := c.cluster.Nodes[0].Mirror
 	c.handlers = []*Handler{
 		NewHandler(Config{Volume: volume, Tokens: mirror, Policies: mirror, Logger: slog.New(slog.DiscardHandler)}),
@@ -50,7 +50,7 @@ func (c testClient) withToken(grants auth.Grant, prefixes ...core.Path) testClie
 	return c
 }
 
-func (c testClient) getVolume() api.Volume { return c.handlers[0].config.Volume }
+func (c testClient) getVolume() access.Volume { return c.handlers[0].config.Volume }
 
 func (c testClient) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c.handlers[int(c.requestCount.Add(1))%len(c.handlers)].ServeHTTP(w, r)

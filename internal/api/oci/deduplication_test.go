@@ -13,6 +13,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/native"
 	"github.com/wutong-build/dedupvol/internal/api/s3"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
@@ -23,7 +24,7 @@ func TestLayerIsStoredOnceAcrossFrontEnds(t *testing.T) {
 	nodes, layer := c.cluster.Nodes, generateContent(1, 6<<20)
 	mux := http.NewServeMux()
 	mux.Handle("/v2/", c)
-	mux.Handle("/v1/", native.NewHandler(nodes[1].Volume, nodes[0].Mirror))
+	mux.Handle("/v1/", native.NewHandler(access.NewGate(nodes[1].Volume, nodes[0].Mirror)))
 	mux.Handle("/", s3.NewHandler(s3.Config{
 		Volume: nodes[2].Volume, Tokens: nodes[0].Mirror, Logger: slog.New(slog.DiscardHandler),
 	}))

@@ -8,7 +8,7 @@ import (
 
 	"github.com/opencontainers/go-digest"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -45,7 +45,7 @@ func (c *call) verifyDigest(ctx context.Context, file core.File, declared digest
 // recordDigest saves or renews the alias of declared for resolveFingerprint, if that is the digest of file.
 func (r repository) recordDigest(ctx context.Context, file core.File, declared digest.Digest) error {
 	known, err := r.resolveFingerprint(ctx, declared)
-	if err = api.IgnoreNotFound(err); err == nil && known != file.Fingerprint {
+	if err = access.IgnoreNotFound(err); err == nil && known != file.Fingerprint {
 		err = r.compareContent(ctx, file, declared)
 	}
 	if err != nil {
@@ -53,7 +53,7 @@ func (r repository) recordDigest(ctx context.Context, file core.File, declared d
 	}
 	target := volume.Target{Path: aliasPrefix + core.Path(declared), Lifetime: leaseLifetime}
 	target.Attributes.Metadata = map[string]string{keyFingerprint: file.Fingerprint.String()}
-	_, err = api.SaveMarker(ctx, r.volume, target)
+	_, err = access.SaveMarker(ctx, r.volume, target)
 	return err
 }
 

@@ -9,14 +9,14 @@ import (
 	"github.com/opencontainers/go-digest"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
 // unansweredVolume applies a link whose request is canceled, as if that had happened after it was sent.
-type unansweredVolume struct{ api.Volume }
+type unansweredVolume struct{ access.Volume }
 
 func (v unansweredVolume) Link(ctx context.Context, request volume.LinkRequest) (volume.SaveResult, error) {
 	result, err := v.Volume.Link(context.WithoutCancel(ctx), request)

@@ -1,4 +1,4 @@
-// Package oci serves the OCI distribution API 1.1 over an api.Volume.
+// Package oci serves the OCI distribution API 1.1 over an access.Volume.
 //
 // All state is in hidden paths, so any node can serve any request. No repository name contains a
 // colon, so none collides with the shared prefixes. Under rootPrefix:

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -25,15 +26,15 @@ func newProtocolError(code, message string, class error) error {
 }
 
 var (
-	errBlobInUse       = newProtocolError("UNSUPPORTED", "blob is in use", api.ErrMethodNotAllowed)
+	errBlobInUse       = newProtocolError("UNSUPPORTED", "blob is in use", access.ErrMethodNotAllowed)
 	errBlobUnknown     = newProtocolError("BLOB_UNKNOWN", "blob unknown", core.ErrNotFound)
 	errBlobDeleted     = fmt.Errorf("%w: deleted", errBlobUnknown)
 	errChunkOutOfOrder = newProtocolError("BLOB_UPLOAD_INVALID", "chunk is out of order",
-		api.ErrRangeNotSatisfiable)
+		access.ErrRangeNotSatisfiable)
 	errDigestInvalid       = newProtocolError("DIGEST_INVALID", "invalid digest", core.ErrInvalid)
 	errManifestBlobUnknown = newProtocolError("MANIFEST_BLOB_UNKNOWN", "manifest references unknown content",
 		core.ErrInvalid)
-	errManifestInUse   = newProtocolError("UNSUPPORTED", "manifest is in use", api.ErrMethodNotAllowed)
+	errManifestInUse   = newProtocolError("UNSUPPORTED", "manifest is in use", access.ErrMethodNotAllowed)
 	errManifestInvalid = newProtocolError("MANIFEST_INVALID", "invalid manifest", core.ErrInvalid)
 	errManifestUnknown = newProtocolError("MANIFEST_UNKNOWN", "manifest unknown", core.ErrNotFound)
 	errNameInvalid     = newProtocolError("NAME_INVALID", "invalid repository name", core.ErrInvalid)

@@ -10,14 +10,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // failingCommitVolume refuses the commit of a manifest after commitDelay, and then deletes its pins slowly.
 type failingCommitVolume struct {
-	api.Volume
+	access.Volume
 	commitDelay time.Duration
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/opencontainers/go-digest"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -14,7 +14,7 @@ import (
 // MatchLinks explains links, which are files of the repository name. It returns the images that own them,
 // the indexes that list those images at any depth, and the blobs among them that no manifest references.
 func MatchLinks(
-	ctx context.Context, volume api.Volume, name string, links []core.File,
+	ctx context.Context, volume access.Volume, name string, links []core.File,
 ) (matches []schema.Match, _ error) {
 	r := repository{volume, name}
 	images, err := r.describeImages(ctx, func(graph inventory) []*manifestNode {

@@ -15,6 +15,7 @@ import (
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -203,7 +204,7 @@ func (r repository) reserveManifest(
 // removes the reservation before its pins, which count in the quotas until then.
 func (r repository) awaitFailedPushes(ctx context.Context, manifestDigest digest.Digest, deadline time.Time) {
 	for time.Now().Before(deadline) {
-		intents, err := api.ListAll(ctx, r.volume, core.ListRequest{Prefix: intentPrefix})
+		intents, err := access.ListAll(ctx, r.volume, core.ListRequest{Prefix: intentPrefix})
 		isOwn := func(intent core.File) bool { return r.isIntentFor(intent, manifestDigest) }
 		if err != nil || !slices.ContainsFunc(intents.Files, isOwn) || !core.Sleep(ctx, reservationPollInterval) {
 			return
@@ -223,7 +224,7 @@ func (g generation) fillPath(ctx context.Context, path core.Path, descriptors []
 	target := g.newTarget(path, core.Precondition{MustExist: true})
 	target.Attributes.ContentType = ""
 	if descriptors == nil {
-		_, err := api.SaveMarker(ctx, g.volume, target)
+		_, err := access.SaveMarker(ctx, g.volume, target)
 		return err
 	}
 	blob, findErr := g.retainBlob(ctx, descriptors[0].Digest)

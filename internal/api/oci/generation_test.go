@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -19,7 +19,7 @@ import (
 // interruptedVolume pauses all writes before the one numbered writeIndex, to run interrupt. If that
 // returns an error, the node has crashed and no further write applies.
 type interruptedVolume struct {
-	api.Volume
+	access.Volume
 	writeIndex int
 	interrupt  func() error
 

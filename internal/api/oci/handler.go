@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
@@ -22,7 +23,7 @@ const (
 
 // Config holds the dependencies of a Handler.
 type Config struct {
-	Volume   api.Volume
+	Volume   access.Volume
 	Tokens   auth.TokenSource
 	Policies PolicySource
 	Logger   *slog.Logger
@@ -31,6 +32,7 @@ type Config struct {
 // Handler serves the URLs under /v2/. Its owner also calls Sweep periodically.
 type Handler struct {
 	config Config
+	gate   *access.Gate
 	// manifestPushes lets concurrent pushes of one manifest through this node share a generation.
 	manifestPushes singleflight.Group
 	// digestChecks lets the retries of a closing request share the reading of its blob.
@@ -38,7 +40,9 @@ type Handler struct {
 }
 
 // NewHandler returns the registry front end of one node.
-func NewHandler(config Config) *Handler { return &Handler{config: config} }
+func NewHandler(config Config) *Handler {
+	return &Handler{config: config, gate: access.NewGate(config.Volume, config.Tokens)}
+}
 
 // call is one authorized request on a repository.
 type call struct {
@@ -86,17 +90,21 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *Handler) dispatchRequest(w http.ResponseWriter, r *http.Request) error {
-	token, err := api.Authenticate(r, h.config.Tokens)
+	session, err := api.Authenticate(r, h.gate)
 	if err != nil {
 		return err
 	}
+	token := session.GetToken()
 	if r.URL.Path == "/v2/" || r.URL.Path == "/v2" {
 		api.WriteJSON(w, http.StatusOK, struct{}{})
 		return nil
 	}
 	if r.URL.Path == "/v2/_catalog" && r.Method == http.MethodGet {
 		api.RecordOperation(w, "list_repositories")
-		return (&call{repository{volume: h.config.Volume}, h, w, r, token, ""}).serveCatalog(r.Context())
+		if err := session.OpenState(access.StateScope{Prefix: rootPrefix, Grants: auth.Read, AcceptsPart: true}); err != nil {
+			return err
+		}
+		return (&call{repository{volume: session}, h, w, r, token, ""}).serveCatalog(r.Context())
 	}
 	match := urlPattern.FindStringSubmatch(r.URL.Path)
 	if match == nil || match[2] == "tags" && match[3] != "list" {
@@ -104,17 +112,18 @@ func (h *Handler) dispatchRequest(w http.ResponseWriter, r *http.Request) error 
 	}
 	route, ok := routes[r.Method+" "+match[2]]
 	if !ok {
-		return fmt.Errorf("%w: %.20s on %s", api.ErrMethodNotAllowed, r.Method, match[2])
+		return fmt.Errorf("%w: %.20s on %s", access.ErrMethodNotAllowed, r.Method, match[2])
 	}
 	api.RecordOperation(w, route.operation)
-	repository, err := openRepository(h.config.Volume, match[1])
+	repository, err := openRepository(session, match[1])
 	if err != nil {
 		return err
 	}
 	if r.Method == http.MethodHead && token.HasGrantOn(auth.Write, repository.getPolicyPath()) {
 		route.grants = auth.Write // Every client sends HEAD during a push.
 	}
-	if err := repository.authorizeToken(token, route.grants); err != nil {
+	scope := access.StateScope{Prefix: rootPrefix, Owner: repository.getPolicyPath(), Grants: route.grants}
+	if err := session.OpenState(scope); err != nil {
 		return err
 	}
 	return route.serve(&call{repository, h, w, r, token, match[3]}, r.Context())

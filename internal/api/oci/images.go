@@ -9,7 +9,7 @@ import (
 
 	"github.com/opencontainers/go-digest"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -26,7 +26,7 @@ type ImageQuery struct {
 }
 
 // ListImages returns a page of manifests, tagged or not, in the order of their repositories and digests.
-func ListImages(ctx context.Context, volume api.Volume, query ImageQuery) (schema.ImageList, error) {
+func ListImages(ctx context.Context, volume access.Volume, query ImageQuery) (schema.ImageList, error) {
 	page := imagePage{ImageList: schema.ImageList{Images: []schema.Image{}}, limit: query.Limit}
 	afterName, afterDigest, isWithinRepository := strings.Cut(query.After, "@")
 	if isWithinRepository && slices.ContainsFunc(query.Prefixes, core.Path(afterName+"/").HasPrefix) {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -35,7 +35,7 @@ func (r repository) runWithTagClaims(
 	var claims []core.File
 	defer func() {
 		// A claim that remains expires.
-		api.DeleteConcurrently(claims, func(claim core.File) error {
+		access.DeleteConcurrently(claims, func(claim core.File) error {
 			return r.deleteIfCurrent(context.WithoutCancel(ctx), claim)
 		})
 	}()
@@ -73,7 +73,7 @@ func (r repository) runWithTagClaims(
 func (r repository) deleteOutdatedClaim(ctx context.Context, claimPath core.Path) error {
 	claim, err := r.volume.Stat(ctx, claimPath)
 	if err != nil || claim.MeasureAge(claim.Modified) <= tagClaimLifetime {
-		return api.IgnoreNotFound(err)
+		return access.IgnoreNotFound(err)
 	}
 	return r.deleteIfCurrent(ctx, claim)
 }
@@ -97,7 +97,7 @@ func (r repository) claimTag(ctx context.Context, tag string) (claim, tagFile co
 		tagFile, err := r.volume.Stat(ctx, r.joinPath("tags", tag))
 		mayChange := errors.Is(err, core.ErrNotFound) || tagFile.Path.IsSignatureTag()
 		if !isHeldByOther || !mayChange {
-			return claim, tagFile, api.IgnoreNotFound(err)
+			return claim, tagFile, access.IgnoreNotFound(err)
 		}
 		if err := r.deleteOutdatedClaim(ctx, claimPath); err != nil {
 			return core.File{}, core.File{}, err

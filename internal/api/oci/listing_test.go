@@ -11,7 +11,7 @@ import (
 	"github.com/opencontainers/go-digest"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
@@ -29,7 +29,7 @@ func TestListOfReferrersReportsALostOne(t *testing.T) {
 }
 
 // corruptVolume has content whose corruption no probe has detected yet.
-type corruptVolume struct{ api.Volume }
+type corruptVolume struct{ access.Volume }
 
 func (corruptVolume) Get(context.Context, core.Path, volume.RangeSelector) (core.File, io.ReadCloser, error) {
 	return core.File{}, nil, core.ErrCorrupt

@@ -10,7 +10,7 @@ import (
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
@@ -18,7 +18,7 @@ import (
 
 // checkContent is Volume.CheckContent for a file that may come from a listing.
 func (r repository) checkContent(ctx context.Context, file core.File) error {
-	return api.UseListedContent(ctx, r.volume, []core.File{file}, func() error {
+	return access.UseListedContent(ctx, r.volume, []core.File{file}, func() error {
 		return r.volume.CheckContent(ctx, file.Fingerprint)
 	})
 }
@@ -38,7 +38,7 @@ func (c *call) getVerificationTimeout() time.Duration {
 
 // verifyContent is Volume.VerifyContent for a file that may come from a listing.
 func (r repository) verifyContent(ctx context.Context, file core.File) error {
-	return api.UseListedContent(ctx, r.volume, []core.File{file}, func() error {
+	return access.UseListedContent(ctx, r.volume, []core.File{file}, func() error {
 		return r.volume.VerifyContent(ctx, file.Fingerprint)
 	})
 }
@@ -71,7 +71,7 @@ func (r repository) checkImage(
 					isVisited[child.Digest], nextLevel = true, append(nextLevel, child.Digest)
 				}
 			}
-			return api.IgnoreNotFound(err) // It was deleted meanwhile, or by disk format 1.
+			return access.IgnoreNotFound(err) // It was deleted meanwhile, or by disk format 1.
 		})
 		if level = nextLevel; err != nil {
 			return err
@@ -112,7 +112,7 @@ func (r repository) checkManifestFiles(
 		}
 		link, err := r.findBlob(ctx, blob.Digest)
 		if err != nil {
-			return api.IgnoreNotFound(err) // an omitted foreign layer, or an item that is only a child
+			return access.IgnoreNotFound(err) // an omitted foreign layer, or an item that is only a child
 		}
 		return checkFile(link)
 	})

@@ -10,7 +10,7 @@ import (
 
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/quota"
 )
@@ -89,7 +89,7 @@ func (g generation) findMissingPaths(ctx context.Context) (map[core.Path][]image
 	missing := g.mapOwnedPaths()
 	paths := slices.Collect(maps.Keys(missing))
 	for index, outcome := range g.volume.StatAll(ctx, paths) {
-		if err := api.IgnoreNotFound(outcome.Err); err != nil {
+		if err := access.IgnoreNotFound(outcome.Err); err != nil {
 			return nil, err
 		}
 		if outcome.Err == nil && !isPlaceholder(outcome.File) {

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
@@ -78,7 +78,7 @@ func TestWriterHeadMissesAnIndexWithLostContent(t *testing.T) {
 
 // damagedVolume fails the checks of one content with verifyErr, and with probeErr if they read no bytes.
 type damagedVolume struct {
-	api.Volume
+	access.Volume
 	fingerprint         core.Fingerprint
 	probeErr, verifyErr error
 }

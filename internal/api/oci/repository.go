@@ -12,10 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 const (
@@ -51,22 +50,18 @@ const (
 
 var namePattern = regexp.MustCompile(`^[a-z0-9]+(([._/]|__|-+)[a-z0-9]+)*$`)
 
-// repository is the stored state of one repository name. Its methods do not authorize.
+// repository is the stored state of one repository name. In a request, volume is its access.Session.
 type repository struct {
-	volume api.Volume
+	volume access.Volume
 	name   string
 }
 
-func openRepository(volume api.Volume, name string) (repository, error) {
+func openRepository(volume access.Volume, name string) (repository, error) {
 	if len(name) > maxNameLength || !namePattern.MatchString(name) {
 		return repository{}, fmt.Errorf("%w: %.300q must match %s and have at most %d bytes",
 			errNameInvalid, name, namePattern, maxNameLength)
 	}
 	return repository{volume, name}, nil
-}
-
-func (r repository) authorizeToken(token *auth.Token, grants auth.Grant) error {
-	return token.Authorize(grants, r.getPolicyPath())
 }
 
 // getPolicyPath returns the path against which the prefixes of tokens and policies are matched.
@@ -94,7 +89,7 @@ func (r repository) putExpiringPlaceholder(
 ) (core.File, error) {
 	attributes := core.Attributes{Metadata: map[string]string{keyPlaceholder: "true"}}
 	target := volume.Target{Path: path, Precondition: precondition, Attributes: attributes, Lifetime: lifetime}
-	return api.SaveMarker(ctx, r.volume, target)
+	return access.SaveMarker(ctx, r.volume, target)
 }
 
 func isPlaceholder(file core.File) bool { return file.Attributes.Metadata[keyPlaceholder] != "" }
@@ -108,8 +103,8 @@ func (r repository) linkContent(ctx context.Context, target volume.Target, sourc
 // saveLink is linkContent that returns the new file.
 func (r repository) saveLink(ctx context.Context, target volume.Target, source core.File) (core.File, error) {
 	var result volume.SaveResult
-	err := api.UseListedContent(ctx, r.volume, []core.File{source}, func() (err error) {
-		request := volume.LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size}
+	err := access.UseListedContent(ctx, r.volume, []core.File{source}, func() (err error) {
+		request := volume.LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size, Source: source.Path}
 		result, err = r.volume.Link(ctx, request)
 		return err
 	})
@@ -156,7 +151,7 @@ func ignoreConflict(err error) error {
 }
 
 // walkFiles yields the files of every page of a listing. An error is the last item.
-func walkFiles(ctx context.Context, volume api.Volume, request core.ListRequest) iter.Seq2[core.File, error] {
+func walkFiles(ctx context.Context, volume access.Volume, request core.ListRequest) iter.Seq2[core.File, error] {
 	return func(yield func(core.File, error) bool) {
 		for {
 			listing, err := volume.List(ctx, request)

@@ -12,7 +12,7 @@ import (
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
@@ -125,7 +125,7 @@ func (r repository) buildPlan(
 func (p *retentionPass) confirmNewest(ctx context.Context) error {
 	paths := batching.Map(p.plan.newest, func(file core.File) core.Path { return file.Path })
 	for index, current := range p.volume.StatAll(ctx, paths) {
-		if err := api.IgnoreNotFound(current.Err); err != nil {
+		if err := access.IgnoreNotFound(current.Err); err != nil {
 			return err
 		}
 		if current.Err != nil || p.rule.IsUntaggedOnly && current.File.GetCreated() != p.plan.newest[index].GetCreated() {
@@ -164,7 +164,7 @@ func (p *retentionPass) chooseManifestDelete(node *manifestNode) func(context.Co
 	return func(ctx context.Context, listed core.File) error {
 		record := volume.Target{Path: p.joinPath("removed", node.digest.String()), Lifetime: leaseLifetime + p.rule.MaxAge}
 		record.Attributes.Metadata = map[string]string{keyDigest: node.digest.String()}
-		if _, err := api.SaveMarker(ctx, p.volume, record); err != nil {
+		if _, err := access.SaveMarker(ctx, p.volume, record); err != nil {
 			return err
 		}
 		return p.expireManifest(ctx, listed)
@@ -225,7 +225,7 @@ func (r repository) expireManifest(ctx context.Context, listed core.File) error 
 		// A lease that is newer than the manifest belongs to a later push.
 		lease, err := r.volume.Stat(ctx, r.getLeasePath(blob.Digest))
 		if err != nil || isPlaceholder(lease) || lease.Modified > file.GetLastWrite() {
-			return api.IgnoreNotFound(err)
+			return access.IgnoreNotFound(err)
 		}
 		return r.deleteIfCurrent(ctx, lease)
 	})

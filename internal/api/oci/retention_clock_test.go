@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -27,7 +27,7 @@ func TestTagFromAClockThatRanAheadDisplacesNoLaterOne(t *testing.T) {
 
 // slowTagVolume lists the tags as a shard would whose clocks are behind by lag.
 type slowTagVolume struct {
-	api.Volume
+	access.Volume
 	lag time.Duration
 }
 

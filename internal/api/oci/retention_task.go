@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
@@ -51,7 +51,7 @@ func (r repository) isGovernedBy(rule *core.Policy, policies core.Policies) bool
 
 // NewRetentionTask returns the Task that applies the retention rules to the repositories whose manifests
 // start in the shard that it leads.
-func NewRetentionTask(volume api.Volume, policies PolicySource, logger *slog.Logger) multiraft.Task {
+func NewRetentionTask(volume access.Volume, policies PolicySource, logger *slog.Logger) multiraft.Task {
 	return func(ctx context.Context, leader *multiraft.Leader) {
 		if leader.GetStatus().Descriptor.Kind != shard.Namespace {
 			return
@@ -66,7 +66,7 @@ func NewRetentionTask(volume api.Volume, policies PolicySource, logger *slog.Log
 }
 
 type retentionTask struct {
-	volume api.Volume
+	volume access.Volume
 	source PolicySource
 	leader *multiraft.Leader
 	logger *slog.Logger
@@ -135,7 +135,7 @@ func (t *retentionTask) confirmRule(ctx context.Context, r repository, rule *cor
 // PreviewRetention yields the tags ("NAME:TAG") and manifests ("NAME@DIGEST") that rule would delete at the
 // time now if it were added to policies. An error is the last item.
 func PreviewRetention(
-	ctx context.Context, volume api.Volume, policies core.Policies, rule *core.Policy, now core.Timestamp,
+	ctx context.Context, volume access.Volume, policies core.Policies, rule *core.Policy, now core.Timestamp,
 ) iter.Seq2[string, error] {
 	isGoverned := func(r repository) bool {
 		other := policies.FindRetention(r.joinPath())

@@ -8,7 +8,7 @@ import (
 
 	"github.com/opencontainers/go-digest"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 )
 
 // manifestRole decides whether core.Policy.KeepLastCount counts an untagged manifest as an image.
@@ -50,7 +50,7 @@ func (r repository) assignRoles(ctx context.Context, nodes []*manifestNode) erro
 		if err == nil {
 			err = r.visitManifest(ctx, file, func(m *manifest) { node.role = inferRole(node, m) })
 		}
-		return api.IgnoreNotFound(err)
+		return access.IgnoreNotFound(err)
 	})
 }
 

@@ -76,17 +76,17 @@ func (c *call) serveBlobDelete(ctx context.Context) error {
 func (c *call) mountBlob(ctx context.Context, blobDigest digest.Digest, sourceName string) (isMounted bool, err error) {
 	blob, err := core.File{}, errBlobUnknown
 	source, nameErr := openRepository(c.volume, sourceName)
-	if nameErr == nil && source.authorizeToken(c.token, auth.Read) == nil {
+	if nameErr == nil && c.token.HasGrantOn(auth.Read, source.getPolicyPath()) {
 		blob, err = source.findBlob(ctx, blobDigest)
 	}
 	if errors.Is(err, errBlobUnknown) && c.hasGrant(auth.Link) {
-		blob.Size = core.UnknownSize
+		blob = core.File{Size: core.UnknownSize}
 		blob.Fingerprint, err = c.resolveFingerprint(ctx, blobDigest)
 	}
 	if err == nil {
 		target := inheritUploadMark(c.newLeaseTarget(blobDigest, core.Precondition{}), blob)
 		_, err = c.volume.Link(ctx, volume.LinkRequest{
-			Target: target, Fingerprint: blob.Fingerprint, Size: blob.Size, CanUpload: true,
+			Target: target, Fingerprint: blob.Fingerprint, Size: blob.Size, Source: blob.Path, CanUpload: true,
 			MaxVerificationWait: c.getVerificationTimeout(),
 		})
 	}

@@ -11,13 +11,14 @@ import (
 	"github.com/opencontainers/go-digest"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // fileView reads a file that was already looked up, and never a placeholder that has replaced it.
 type fileView struct {
-	api.Volume
+	access.Volume
 	file core.File
 }
 
@@ -42,7 +43,7 @@ func (c *call) serveFile(file core.File, fileDigest digest.Digest) error {
 	// HTTP lets a server ignore a malformed range, but the conformance suite expects a refusal.
 	if header := c.request.Header.Get("Range"); strings.HasPrefix(header, "bytes=") && !strings.Contains(header, ",") {
 		if _, isPartial, _ := api.ParseRange(header, math.MaxInt64); !isPartial {
-			return fmt.Errorf("%w: %.80q", api.ErrRangeNotSatisfiable, header)
+			return fmt.Errorf("%w: %.80q", access.ErrRangeNotSatisfiable, header)
 		}
 	}
 	return api.ServeFile(c.response, c.request, fileView{c.volume, file}, file.Path,

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -118,7 +119,7 @@ func (c *call) repeatCompletion(ctx context.Context, unknownErr error) error {
 	}
 	lease, err := c.volume.Stat(ctx, c.getLeasePath(blobDigest))
 	if err != nil || isPlaceholder(lease) {
-		return cmp.Or(api.IgnoreNotFound(err), unknownErr)
+		return cmp.Or(access.IgnoreNotFound(err), unknownErr)
 	}
 	rule := c.findRule(c.handler.config.Policies.ListPolicies())
 	if err := c.renewLease(ctx, blobDigest, lease, lease, rule); errors.Is(err, core.ErrNotFound) || core.IsLost(err) {

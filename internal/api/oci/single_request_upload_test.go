@@ -7,7 +7,7 @@ import (
 	"github.com/opencontainers/go-digest"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -24,7 +24,7 @@ func TestSweepKeepsTheChunkOfASingleRequestUpload(t *testing.T) {
 }
 
 // sweepingVolume sweeps the uploads before each listing.
-type sweepingVolume struct{ api.Volume }
+type sweepingVolume struct{ access.Volume }
 
 func (v sweepingVolume) List(ctx context.Context, request core.ListRequest) (core.Listing, error) {
 	if err := uploadLayout.Sweep(ctx, v.Volume); err != nil {

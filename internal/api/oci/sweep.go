@@ -7,7 +7,7 @@ import (
 
 	"github.com/opencontainers/go-digest"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
@@ -42,7 +42,7 @@ func (r repository) abortOldPushes(ctx context.Context, manifestDigest digest.Di
 }
 
 // abortIntents resolves the intents that isSelected accepts. It continues after the failure of one.
-func abortIntents(ctx context.Context, volume api.Volume, isSelected func(intent core.File) bool) error {
+func abortIntents(ctx context.Context, volume access.Volume, isSelected func(intent core.File) bool) error {
 	var lastErr error
 	for intent, err := range walkFiles(ctx, volume, core.ListRequest{Prefix: intentPrefix}) {
 		if err != nil {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/opencontainers/go-digest"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
@@ -62,7 +62,7 @@ func (r repository) renewTaggedManifest(
 	if errors.Is(err, core.ErrContentMissing) {
 		return tagFile, nil
 	}
-	return tagFile, api.IgnoreNotFound(err)
+	return tagFile, access.IgnoreNotFound(err)
 }
 
 func (r repository) deleteTag(ctx context.Context, tag string) error {
@@ -93,7 +93,7 @@ func (g generation) putTag(ctx context.Context, tag volume.Target) error {
 		} else if cause == causeRestore {
 			target.Modified = max(tag.Modified, current.Modified)
 		}
-		_, err = api.SaveMarker(ctx, g.volume, target)
+		_, err = access.SaveMarker(ctx, g.volume, target)
 		mayRetry := isFromBackup && (isIdentical || current.Path == "")
 		if !mayRetry || !errors.Is(err, core.ErrPrecondition) {
 			return err
@@ -110,7 +110,7 @@ func (r repository) checkTagAbsence(ctx context.Context, tag volume.Target) (dig
 	}
 	file, _, err := r.resolveTag(ctx, path.Base(string(tag.Path)))
 	if err != nil {
-		return "", api.IgnoreNotFound(err)
+		return "", access.IgnoreNotFound(err)
 	}
 	return getDigest(file), fmt.Errorf("%w: tag %s exists and names %s",
 		core.ErrPrecondition, tag.Path.GetImageReference(), getDigest(file))

@@ -13,7 +13,7 @@ import (
 	"github.com/opencontainers/go-digest"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -43,7 +43,7 @@ func outlastProxyTimeout(ctx context.Context) error {
 
 // slowConcatenationVolume outlasts proxyTimeout in its first concatenation.
 type slowConcatenationVolume struct {
-	api.Volume
+	access.Volume
 	once sync.Once
 }
 
@@ -85,7 +85,7 @@ func TestClosingRequestCanBeRepeatedAfterItsSessionHasEnded(t *testing.T) {
 }
 
 // slowReadVolume outlasts proxyTimeout in each read.
-type slowReadVolume struct{ api.Volume }
+type slowReadVolume struct{ access.Volume }
 
 func (v slowReadVolume) Get(
 	ctx context.Context, path core.Path, selectRange volume.RangeSelector,
@@ -114,7 +114,7 @@ func TestDigestCheckSurvivesTheRetry(t *testing.T) {
 }
 
 // slowPinVolume outlasts proxyTimeout in each link of a layer's pin.
-type slowPinVolume struct{ api.Volume }
+type slowPinVolume struct{ access.Volume }
 
 func (v slowPinVolume) Link(ctx context.Context, request volume.LinkRequest) (volume.SaveResult, error) {
 	if strings.Contains(string(request.Path), "/pin-") && request.Size > 0 {
@@ -138,7 +138,7 @@ func TestManifestPushSurvivesTheRetry(t *testing.T) {
 
 // overlappingVolume calls runOverlap before the first Put or Link of a path that contains pathPart.
 type overlappingVolume struct {
-	api.Volume
+	access.Volume
 	pathPart   string
 	runOverlap func()
 }
@@ -171,7 +171,7 @@ func TestClosingRequestSucceedsIfAnOverlappingAttemptFinishesFirst(t *testing.T)
 			time.Sleep(2 * maxRuleRenewalSpacing)
 			image.withVolume(overlappingVolume{image.getVolume(), pathPart, runOverlap}).
 				requireStatus(201, "PUT", url, content[1000:])
-			remaining, err := api.ListAll(t.Context(), image.getVolume(), core.ListRequest{Prefix: uploadPrefix})
+			remaining, err := access.ListAll(t.Context(), image.getVolume(), core.ListRequest{Prefix: uploadPrefix})
 			require.NoError(t, err)
 			require.Empty(t, remaining.Files)
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
@@ -24,7 +24,7 @@ import (
 // retention rule. tag describes the save of a trashed tag. A failure that leaves a manifest restored is
 // core.ErrOutcomeUnknown.
 func RestoreImage(
-	ctx context.Context, files api.Volume, policies core.Policies, trashed core.File, tag volume.Target,
+	ctx context.Context, files access.Volume, policies core.Policies, trashed core.File, tag volume.Target,
 ) error {
 	name, _, _ := trashed.Path.SplitRepository()
 	r, manifestDigest := repository{volume: files, name: name}.newRestoration(), getDigest(trashed)
@@ -85,12 +85,12 @@ func newRestoreConflictError(name string) error {
 // restoreManifest returns the stored manifest, with a new age. It takes the manifest out of the trash.
 func (r *restoration) restoreManifest(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
 	file, err := r.ensureStored(ctx, manifestDigest)
-	if err != nil && !api.IsTransient(err) { // For example, a save has taken the quota since checkIndexRestore.
+	if err != nil && !access.IsTransient(err) { // For example, a save has taken the quota since checkIndexRestore.
 		r.deleteCreated(context.WithoutCancel(ctx))
 	}
 	for _, purge := range r.purges {
 		if err == nil {
-			err = api.IgnoreNotFound(purge()) // A manifest that was deleted again keeps its trashed versions.
+			err = access.IgnoreNotFound(purge()) // A manifest that was deleted again keeps its trashed versions.
 		}
 	}
 	r.purges = nil
@@ -177,7 +177,7 @@ func (g generation) purgePins(ctx context.Context) error {
 	return runParallel(g.manifest.listBlobs(), func(_ int, blob imagespec.Descriptor) error {
 		pin, err := g.volume.StatTrashed(ctx, g.getPinPath(blob.Digest), core.RefID{})
 		if err != nil {
-			return api.IgnoreNotFound(err)
+			return access.IgnoreNotFound(err)
 		}
 		return g.volume.PurgeTrashed(ctx, pin.Path, pin.Ref)
 	})
@@ -220,7 +220,7 @@ func (r *restoration) pushTrashed(ctx context.Context, trashed core.File) error 
 		return err
 	}
 	for _, child := range m.children {
-		if _, err := r.ensureStored(ctx, child.Digest); api.IgnoreNotFound(err) != nil {
+		if _, err := r.ensureStored(ctx, child.Digest); access.IgnoreNotFound(err) != nil {
 			return err
 		}
 	}
@@ -235,7 +235,7 @@ func (r *restoration) pushTrashed(ctx context.Context, trashed core.File) error 
 
 // linkTrashed saves the content of a file from a listing of the trash. StatTrashed makes it known to the index.
 func (r repository) linkTrashed(ctx context.Context, target volume.Target, trashed core.File) (core.File, error) {
-	if _, err := r.volume.StatTrashed(ctx, trashed.Path, trashed.Ref); api.IgnoreNotFound(err) != nil {
+	if _, err := r.volume.StatTrashed(ctx, trashed.Path, trashed.Ref); access.IgnoreNotFound(err) != nil {
 		return core.File{}, err
 	}
 	return r.saveLink(ctx, target, trashed)
@@ -244,7 +244,7 @@ func (r repository) linkTrashed(ctx context.Context, target volume.Target, trash
 func (r repository) leaseTrashedBlob(ctx context.Context, blobDigest digest.Digest) error {
 	target := r.newLeaseTarget(blobDigest, core.Precondition{})
 	if blobDigest == blobDigest.Algorithm().FromBytes(nil) { // an empty pin is not trashed
-		_, err := api.SaveMarker(ctx, r.volume, target)
+		_, err := access.SaveMarker(ctx, r.volume, target)
 		return err
 	}
 	pins, _, err := r.volume.ListTrash(ctx, r.newLinkListing(blobDigest).Prefix, namespace.TrashCursor{})

@@ -11,14 +11,14 @@ import (
 	"github.com/opencontainers/go-digest"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // observedVolume calls beforeAccess before each read or link of path.
 type observedVolume struct {
-	api.Volume
+	access.Volume
 	path         core.Path
 	beforeAccess func()
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
@@ -28,7 +28,7 @@ func (r repository) newRestoration() *restoration {
 
 // manifestRecorder follows the manifests that are created through it.
 type manifestRecorder struct {
-	api.Volume
+	access.Volume
 
 	mu sync.Mutex
 	// created has the last version of each that only writes through the recorder have led to, in the order of creation.

@@ -10,7 +10,7 @@ import (
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
@@ -151,7 +151,7 @@ func TestRefusedPushAddsNothingToTheTrash(t *testing.T) {
 
 // commitPausingVolume calls pause before the commit of a manifest.
 type commitPausingVolume struct {
-	api.Volume
+	access.Volume
 	pause func()
 }
 

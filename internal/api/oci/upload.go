@@ -14,7 +14,7 @@ import (
 
 	"github.com/opencontainers/go-digest"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/uploads"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -70,7 +70,7 @@ func (u *upload) getSessionPath() core.Path { return u.getDataPrefix() + "/" }
 func (u *upload) getDataPrefix() core.Path  { return uploadPrefix + core.Path(u.name+":"+u.id) }
 
 func (u *upload) saveSession(ctx context.Context) error {
-	session, err := api.SaveMarker(ctx, u.volume, volume.Target{
+	session, err := access.SaveMarker(ctx, u.volume, volume.Target{
 		Path: u.getSessionPath(), Attributes: core.Attributes{Metadata: u.claims}, Lifetime: uploadLifetime,
 	})
 	u.expires = session.Attributes.Expires
@@ -148,7 +148,7 @@ func (u *upload) joinChunks(ctx context.Context, body io.Reader, size int64) (co
 			finalChunks = append(finalChunks, chunk)
 		}
 	}
-	chunks, err := api.ListAll(ctx, u.volume, core.ListRequest{Prefix: u.getSessionPath(), After: u.getSessionPath()})
+	chunks, err := access.ListAll(ctx, u.volume, core.ListRequest{Prefix: u.getSessionPath(), After: u.getSessionPath()})
 	if err != nil {
 		return core.File{}, err
 	}

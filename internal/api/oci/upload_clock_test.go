@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
@@ -34,7 +34,7 @@ func TestWrongClockOfTheFrontEndChangesNoUploadOrLease(t *testing.T) {
 			require.NoError(t, session.appendChunk(t.Context(), strings.NewReader("chunk"), 5))
 
 			for prefix, fileCount := range map[core.Path]int{uploadPrefix: 2, r.joinPath("blobs", ""): 1} {
-				listing, err := api.ListAll(t.Context(), r.volume, core.ListRequest{Prefix: prefix})
+				listing, err := access.ListAll(t.Context(), r.volume, core.ListRequest{Prefix: prefix})
 				require.NoError(t, err)
 				require.Len(t, listing.Files, fileCount)
 				for _, file := range listing.Files {

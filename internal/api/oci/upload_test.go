@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -77,7 +78,7 @@ func TestCanceledUploadLeavesNothing(t *testing.T) {
 }
 
 // writeOnlyVolume refuses the operations that reread stored bytes.
-type writeOnlyVolume struct{ api.Volume }
+type writeOnlyVolume struct{ access.Volume }
 
 func (writeOnlyVolume) Concatenate(context.Context, volume.Target, []core.File) (volume.SaveResult, error) {
 	return volume.SaveResult{}, core.ErrUnavailable
@@ -137,7 +138,7 @@ func TestSweepDeletesFilesOfEndedSessions(t *testing.T) {
 func TestSweepDeletesNothingForAMalformedPath(t *testing.T) {
 	c, content := startCluster(t), generateContent(1, 100)
 	c.pushBlob("app", content)
-	_, err := api.SaveMarker(t.Context(), c.getVolume(), volume.Target{Path: uploadPrefix + "no-upload-id"})
+	_, err := access.SaveMarker(t.Context(), c.getVolume(), volume.Target{Path: uploadPrefix + "no-upload-id"})
 	require.NoError(t, err)
 	require.NoError(t, c.handlers[0].Sweep(t.Context()))
 	c.requireContent(formatBlobURL("app", content), content)

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
@@ -43,7 +43,7 @@ func (c *call) createBucket() error {
 	}
 	target := volume.Target{Path: bucketMarkerPrefix + c.path, Precondition: core.Precondition{MustNotExist: true}}
 	target.Idempotency = c.getIdempotency(target.Path, 0)
-	_, err := api.SaveMarker(c.ctx, c.Volume, target)
+	_, err := access.SaveMarker(c.ctx, c.session, target)
 	if err != nil && !errors.Is(err, core.ErrPrecondition) {
 		return err
 	}
@@ -57,7 +57,7 @@ func (c *call) validateBucketName() error {
 		bucketNamePattern.MatchString(c.bucket) {
 		return nil
 	}
-	if err := c.checkBucketExists(); err == nil || api.IsTransient(err) {
+	if err := c.checkBucketExists(); err == nil || access.IsTransient(err) {
 		return err
 	}
 	return invalidBucketName.errorf("bucket name %.80q is not a lower-case DNS name of 3 to 63 characters", c.bucket)
@@ -65,15 +65,15 @@ func (c *call) validateBucketName() error {
 
 // deleteBucket removes only markers, so an object that is saved concurrently keeps the bucket.
 func (c *call) deleteBucket() error {
-	if err := c.token.Authorize(auth.Delete, c.path); err != nil {
+	if err := c.session.Authorize(auth.Delete, c.path); err != nil {
 		return err
 	}
-	listing, err := c.Volume.List(c.ctx, core.ListRequest{Prefix: c.path, After: c.path, Limit: 1})
+	hasObjects, err := c.session.HasPaths(c.ctx, c.path, c.path)
 	if err != nil {
 		return err
 	}
-	err = c.deleteMarker(c.path, len(listing.Files) > 0) // the directory marker that put -r may have saved
-	if api.IgnoreNotFound(err) == nil {
+	err = c.deleteMarker(c.path, hasObjects) // the directory marker that put -r may have saved
+	if access.IgnoreNotFound(err) == nil {
 		if markerErr := c.deleteMarker(bucketMarkerPrefix+c.path, false); !errors.Is(markerErr, core.ErrNotFound) {
 			err = markerErr
 		}
@@ -95,20 +95,15 @@ func (c *call) deleteMarker(path core.Path, isRefused bool) error {
 		return c.recallDeletion(deletion, core.ErrPrecondition)
 	}
 	deletion.Precondition = core.Precondition{Match: []core.Fingerprint{core.EmptyFingerprint}, ReportsAbsence: true}
-	return c.Volume.Delete(c.ctx, deletion)
-}
-
-func (c *call) hasObjects() (bool, error) {
-	listing, err := c.Volume.List(c.ctx, core.ListRequest{Prefix: core.Path(c.bucket + "/"), Limit: 1})
-	return len(listing.Files) > 0, err
+	return c.session.Delete(c.ctx, deletion)
 }
 
 // checkBucketExists serves HeadBucket. Other operations call it only after they found nothing.
 func (c *call) checkBucketExists() error {
-	if hasObjects, err := c.hasObjects(); hasObjects || err != nil {
+	if hasObjects, err := c.session.HasPaths(c.ctx, core.Path(c.bucket+"/"), ""); hasObjects || err != nil {
 		return err
 	}
-	_, err := c.Volume.Stat(c.ctx, bucketMarkerPrefix+core.Path(c.bucket+"/"))
+	_, err := c.session.Stat(c.ctx, bucketMarkerPrefix+core.Path(c.bucket+"/"))
 	return c.translateMarkerError(err)
 }
 
@@ -146,7 +141,7 @@ func (c *call) listBuckets() error {
 		ContinuationToken xmlText `xml:",omitempty"`
 	}
 	for _, name := range slices.Sorted(maps.Keys(creationTimes)) {
-		isVisible := c.hasGrantUnder(auth.AllGrants, core.Path(name+"/")) && isXMLCompatible(name)
+		isVisible := c.session.HasGrantUnder(auth.AllGrants, core.Path(name+"/")) && isXMLCompatible(name)
 		if name < c.query.Get("continuation-token") || !strings.HasPrefix(name, c.query.Get("prefix")) || !isVisible {
 			continue
 		}
@@ -161,13 +156,13 @@ func (c *call) listBuckets() error {
 
 // findBuckets maps each bucket to its creation time, which is zero for a bucket without a marker.
 func (c *call) findBuckets() (map[string]core.Timestamp, error) {
-	root, err := api.ListAll(c.ctx, c.Volume, core.ListRequest{Delimiter: "/"})
+	directories, err := c.session.ListTopDirectories(c.ctx)
 	if err != nil {
 		return nil, err
 	}
-	markers, err := api.ListAll(c.ctx, c.Volume, core.ListRequest{Prefix: bucketMarkerPrefix})
+	markers, err := access.ListAll(c.ctx, c.session, core.ListRequest{Prefix: bucketMarkerPrefix})
 	creationTimes := map[string]core.Timestamp{}
-	for _, prefix := range root.Prefixes {
+	for _, prefix := range directories {
 		creationTimes[strings.TrimSuffix(string(prefix), "/")] = 0
 	}
 	for _, marker := range markers.Files {

@@ -7,13 +7,13 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 )
 
 func TestDirectoryMarkerOfABucketIsNoObject(t *testing.T) {
 	f := newFixture(t)
-	_, err := api.SaveMarker(t.Context(), f.cluster.Nodes[0].Volume, volume.Target{Path: bucket + "/"})
+	_, err := access.SaveMarker(t.Context(), f.cluster.Nodes[0].Volume, volume.Target{Path: bucket + "/"})
 	require.NoError(t, err)
 	f.putObject("key", nil)
 	for _, delimiter := range []*string{nil, new("/")} {

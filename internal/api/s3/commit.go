@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -62,9 +62,9 @@ type decision struct {
 }
 
 // decideCommit records refusal as the result of committed, unless that has one, and returns the result.
-func decideCommit(ctx context.Context, files api.Volume, committed upload, refusal error) (decision, error) {
+func decideCommit(ctx context.Context, files access.Volume, committed upload, refusal error) (decision, error) {
 	result, err := files.RecallSave(ctx, committed.buildObjectTarget(), refusal)
-	if err != nil && (api.IsTransient(err) || !core.IsClassified(err)) {
+	if err != nil && (access.IsTransient(err) || !core.IsClassified(err)) {
 		return decision{}, err
 	}
 	return decision{result, err}, nil
@@ -97,19 +97,19 @@ func (u upload) applyDecision(decided decision) upload {
 }
 
 // replaceMarker saves next if its Ref is that of the current version. It returns a later version in either case.
-func replaceMarker(ctx context.Context, files api.Volume, next upload) (upload, error) {
+func replaceMarker(ctx context.Context, files access.Volume, next upload) (upload, error) {
 	target := volume.Target{Path: next.Path, Attributes: next.Attributes, Precondition: core.Precondition{Ref: next.Ref}}
 	if next.isCompleted() {
 		target.Lifetime = completedUploadLifetime
 	}
-	marker, err := api.SaveMarker(ctx, files, target)
+	marker, err := access.SaveMarker(ctx, files, target)
 	if errors.Is(err, core.ErrPrecondition) {
 		return readMarker(ctx, files, next.Path)
 	}
 	return upload{marker}, err
 }
 
-func readMarker(ctx context.Context, files api.Volume, path core.Path) (upload, error) {
+func readMarker(ctx context.Context, files access.Volume, path core.Path) (upload, error) {
 	marker, err := files.Stat(ctx, path)
 	if errors.Is(err, core.ErrNotFound) {
 		err = errNoSuchUpload
@@ -118,7 +118,7 @@ func readMarker(ctx context.Context, files api.Volume, path core.Path) (upload, 
 }
 
 // revokeCommit reopens committed, or completes it if the object was linked. It returns a later version.
-func revokeCommit(ctx context.Context, files api.Volume, committed upload) (upload, error) {
+func revokeCommit(ctx context.Context, files access.Volume, committed upload) (upload, error) {
 	decided, err := decideCommit(volume.MarkAuxiliary(ctx), files, committed, errRevoked)
 	if err != nil {
 		return upload{}, err
@@ -127,7 +127,7 @@ func revokeCommit(ctx context.Context, files api.Volume, committed upload) (uplo
 }
 
 // revokeInterruptedCommit is revokeCommit, but returns errCompletionInProgress for a recent commit.
-func revokeInterruptedCommit(ctx context.Context, files api.Volume, committed upload) (upload, error) {
+func revokeInterruptedCommit(ctx context.Context, files access.Volume, committed upload) (upload, error) {
 	if committed.getCommitID() != "" && committed.MeasureAge(committed.Modified) < interruptedCompletionAge {
 		return upload{}, errCompletionInProgress
 	}

@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/uploads"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -115,7 +115,7 @@ func (c *completion) advanceUpload(current upload) (upload, error) {
 	case strings.HasPrefix(current.getCommitID(), c.requestHash) && c.verifyDeclarations(current) == nil:
 		return c.publishObject(current)
 	}
-	return revokeInterruptedCommit(c.ctx, c.Volume, current)
+	return revokeInterruptedCommit(c.ctx, c.session, current)
 }
 
 func (c *completion) commitUpload(open upload) (current upload, err error) {
@@ -123,7 +123,7 @@ func (c *completion) commitUpload(open upload) (current upload, err error) {
 	whole, concatenationErr := c.concatenateParts(open)
 	if concatenationErr == nil {
 		c.recordDeclarations(&commit, whole)
-		current, err = replaceMarker(c.ctx, c.Volume, commit)
+		current, err = replaceMarker(c.ctx, c.session, commit)
 	} else { // A concurrent request may be the cause, by deleting the parts.
 		current, err = c.findUpload()
 	}
@@ -133,7 +133,7 @@ func (c *completion) commitUpload(open upload) (current upload, err error) {
 	if err != nil || current.Ref != open.Ref {
 		return current, err
 	}
-	if !api.UploadNeedsRecall(concatenationErr) && !isPartListError(concatenationErr) {
+	if !access.UploadNeedsRecall(concatenationErr) && !isPartListError(concatenationErr) {
 		return upload{}, concatenationErr
 	}
 	switch _, err := c.recordRefusal(commit, concatenationErr); {
@@ -161,7 +161,7 @@ func (c *completion) concatenateParts(open upload) (core.File, error) {
 	if err := c.addObjectChecksum(&target.Attributes, open, c.list, parts); err != nil {
 		return core.File{}, err
 	}
-	whole, err := uploads.Concatenate(c.ctx, c.Volume, target, parts)
+	whole, err := uploads.Concatenate(c.ctx, c.session, target, parts)
 	if errors.Is(err, core.ErrContentMissing) {
 		err = invalidPart.errorf("a part was replaced during the completion: %v", err)
 	}
@@ -171,21 +171,21 @@ func (c *completion) concatenateParts(open upload) (core.File, error) {
 // publishObject links the concatenation at the object's path. All attempts for one commit share an
 // idempotency key, so they have one outcome, and a retry never overwrites a later write.
 func (c *completion) publishObject(committed upload) (upload, error) {
-	linked, err := c.Volume.Copy(c.ctx, committed.getWholePath(c.listHash), func(whole core.File) (volume.Target, error) {
+	linked, err := c.session.Copy(c.ctx, committed.getWholePath(c.listHash), func(whole core.File) (volume.Target, error) {
 		target := committed.buildObjectTarget()
 		target.Attributes, target.Precondition = whole.Attributes, c.precondition
 		target.Attributes.Expires = 0
 		return target, nil
 	})
 	decided := decision{SaveResult: linked}
-	if api.CopyNeedsRecall(err) {
+	if access.CopyNeedsRecall(err) {
 		decided, err = c.recordRefusal(committed, err)
 	}
 	if err != nil && decided.refusal == nil {
 		return upload{}, err
 	}
 	next := committed.applyDecision(decided)
-	current, markerErr := replaceMarker(context.WithoutCancel(c.ctx), c.Volume, next)
+	current, markerErr := replaceMarker(context.WithoutCancel(c.ctx), c.session, next)
 	if c.isMarkerOutdated = markerErr != nil && next.isCompleted(); c.isMarkerOutdated {
 		return next, nil
 	}
@@ -194,7 +194,7 @@ func (c *completion) publishObject(committed upload) (upload, error) {
 
 // recordRefusal is decideCommit. It also returns the recorded refusal as an error, if that is the answer to this call.
 func (c *completion) recordRefusal(committed upload, refusal error) (decision, error) {
-	decided, err := decideCommit(c.ctx, c.Volume, committed, encodePartListError(refusal))
+	decided, err := decideCommit(c.ctx, c.session, committed, encodePartListError(refusal))
 	switch {
 	case decided.refusal == nil || committed.getCommitID() != c.getCommitID():
 	case isRevoked(decided.refusal):

@@ -16,7 +16,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
@@ -25,7 +25,7 @@ import (
 
 // interceptor runs each hook once, before the step that is its key. An error fails that step.
 type interceptor struct {
-	api.Volume
+	access.Volume
 	hooks map[string]func() error
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
@@ -47,7 +48,7 @@ func (c *call) parseCopySource() (core.Path, error) {
 	if err != nil {
 		return "", err
 	}
-	return source, c.token.Authorize(auth.Read, source)
+	return source, c.session.Authorize(auth.Read, source)
 }
 
 // checkCopyConditions evaluates the x-amz-copy-source-if-* headers.
@@ -80,7 +81,7 @@ func (c *call) copyObject(requested volume.Target) error {
 		return invalidRequest.errorf("a copy of an object to itself requires X-Amz-Metadata-Directive: REPLACE")
 	}
 	requested.Idempotency = c.getIdempotency(requested.Path, 0)
-	result, err := c.Volume.Copy(c.ctx, source, func(file core.File) (volume.Target, error) {
+	result, err := c.session.Copy(c.ctx, source, func(file core.File) (volume.Target, error) {
 		target := requested
 		target.Attributes = core.Attributes{
 			ContentType: file.Attributes.ContentType, Metadata: file.Attributes.Metadata,
@@ -90,8 +91,8 @@ func (c *call) copyObject(requested volume.Target) error {
 		}
 		return target, c.checkCopyConditions(file)
 	})
-	if api.CopyNeedsRecall(err) {
-		result, err = c.Volume.RecallSave(c.ctx, requested, err)
+	if access.CopyNeedsRecall(err) {
+		result, err = c.session.RecallSave(c.ctx, requested, err)
 	}
 	if err != nil {
 		return err
@@ -118,12 +119,12 @@ func (c *call) copyPart(target volume.Target, algorithm *checksumAlgorithm) (vol
 	}
 	rangeText := c.request.Header.Get(copySourceHeader + "-Range")
 	if rangeText == "" && algorithm == nil {
-		return c.Volume.Copy(c.ctx, source, func(file core.File) (volume.Target, error) {
+		return c.session.Copy(c.ctx, source, func(file core.File) (volume.Target, error) {
 			return target, c.checkCopyConditions(file)
 		})
 	}
 	var selected volume.Range
-	_, body, err := c.Volume.Get(c.ctx, source, func(file core.File) (_ volume.Range, err error) {
+	_, body, err := c.session.Get(c.ctx, source, func(file core.File) (_ volume.Range, err error) {
 		if selected, err = parseCopyRange(rangeText, file.Size); err != nil {
 			return selected, err
 		}
@@ -143,7 +144,7 @@ func (c *call) copyPart(target volume.Target, algorithm *checksumAlgorithm) (vol
 	}
 	hasher := request.AttachMD5Hasher(c.ctx)
 	defer hasher.Release()
-	return c.Volume.Put(c.ctx, request)
+	return c.session.Put(c.ctx, request)
 }
 
 // parseCopyRange is stricter than a Range header: text is empty, or names both ends within size.

@@ -4,11 +4,10 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
-	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
 )
 
@@ -61,9 +60,9 @@ func (c *call) applyDeletions(deletions []*objectDeletion) {
 			Idempotency: c.getIdempotency(deletion.path, 0),
 		})
 	}
-	for index, err := range c.Volume.DeleteAll(c.ctx, requests) {
+	for index, err := range c.session.DeleteAll(c.ctx, requests) {
 		if pending[index].conditions["If-Match"] == nil {
-			err = api.IgnoreNotFound(err)
+			err = access.IgnoreNotFound(err)
 		}
 		pending[index].err = err
 	}
@@ -76,7 +75,7 @@ func (c *call) recallDeletion(request volume.DeleteRequest, refusal error) error
 		return refusal
 	}
 	request.Precondition = core.Precondition{MustExist: true, MustNotExist: true}
-	if err := c.Volume.Delete(c.ctx, request); !errors.Is(err, core.ErrPrecondition) {
+	if err := c.session.Delete(c.ctx, request); !errors.Is(err, core.ErrPrecondition) {
 		return err
 	}
 	return refusal
@@ -114,14 +113,14 @@ func (c *call) deleteObjects() error {
 
 func (c *call) prepareDeletion(object objectIdentifier) *objectDeletion {
 	var deletion objectDeletion
-	deletion.path, deletion.err = c.authorizeListedObject(object)
+	deletion.path, deletion.err = c.parseListedObject(object)
 	if object.ETag != "" {
 		deletion.conditions = http.Header{"If-Match": {object.ETag}}
 	}
 	return &deletion
 }
 
-func (c *call) authorizeListedObject(object objectIdentifier) (core.Path, error) {
+func (c *call) parseListedObject(object objectIdentifier) (core.Path, error) {
 	if object.VersionID != "" && object.VersionID != nullVersion || object.LastModifiedTime != "" || object.Size != "" {
 		return "", notImplemented.errorf("VersionId, LastModifiedTime and Size are not implemented")
 	}
@@ -131,9 +130,5 @@ func (c *call) authorizeListedObject(object objectIdentifier) (core.Path, error)
 	if len(object.ETag) > maxListedETagLength {
 		return "", invalidArgument.errorf("the ETag has %d bytes, the limit is %d", len(object.ETag), maxListedETagLength)
 	}
-	path, err := parsePath(string(c.path) + string(object.Key))
-	if err != nil {
-		return "", err
-	}
-	return path, c.token.Authorize(auth.Delete, path)
+	return parsePath(string(c.path) + string(object.Key))
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 )
 
 // errorCode is an S3 error code and its HTTP status.
@@ -89,7 +90,7 @@ func classifyError(err error) errorCode {
 	if specific, ok := errors.AsType[*protocolError](err); ok {
 		return specific.code
 	}
-	if errors.Is(err, api.ErrIncompleteBody) && errors.Is(err, os.ErrDeadlineExceeded) {
+	if errors.Is(err, access.ErrIncompleteBody) && errors.Is(err, os.ErrDeadlineExceeded) {
 		return requestTimeout // SDKs retry this code, but not incompleteBody.
 	}
 	if code, ok := codesByClass[api.ClassifyError(err).Code]; ok {

@@ -19,7 +19,7 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/s3"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
@@ -59,7 +59,7 @@ func forEachProtocol(t *testing.T, test func(f *fixture)) {
 	}
 }
 
-func newHandler(cluster *nodetest.Cluster, volume api.Volume) http.Handler {
+func newHandler(cluster *nodetest.Cluster, volume access.Volume) http.Handler {
 	return s3.NewHandler(s3.Config{
 		Volume: volume, Tokens: cluster.Nodes[0].Mirror, Logger: slog.New(slog.DiscardHandler),
 	})

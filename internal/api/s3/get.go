@@ -33,7 +33,7 @@ func (c *call) getObject() error {
 	return err
 }
 
-// objectSource is an api.FileSource that translates a request to the terms of api.ServeFile once its
+// objectSource is an access.FileSource that translates a request to the terms of api.ServeFile once its
 // file is known, so that no condition costs a second lookup of the path.
 type objectSource struct {
 	*call
@@ -43,7 +43,7 @@ type objectSource struct {
 }
 
 func (s *objectSource) Stat(ctx context.Context, path core.Path) (core.File, error) {
-	file, err := s.Volume.Stat(ctx, path)
+	file, err := s.session.Stat(ctx, path)
 	if err != nil {
 		return file, err
 	}
@@ -56,7 +56,7 @@ func (s *objectSource) Stat(ctx context.Context, path core.Path) (core.File, err
 func (s *objectSource) Get(
 	ctx context.Context, path core.Path, selectRange volume.RangeSelector,
 ) (core.File, io.ReadCloser, error) {
-	return s.Volume.Get(ctx, path, func(file core.File) (volume.Range, error) {
+	return s.session.Get(ctx, path, func(file core.File) (volume.Range, error) {
 		s.translateRequest(file)
 		return selectRange(file)
 	})
@@ -107,7 +107,7 @@ func (c *call) isChecksumRequested() bool {
 
 // getObjectTagging reports that an object has no tags. awscli asks before a multipart copy.
 func (c *call) getObjectTagging() error {
-	if _, err := c.Volume.Stat(c.ctx, c.path); err != nil {
+	if _, err := c.session.Stat(c.ctx, c.path); err != nil {
 		return err
 	}
 	return c.writeResult("Tagging", struct{ TagSet struct{} }{})

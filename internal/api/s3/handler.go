@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
@@ -24,7 +25,7 @@ const statePrefix = core.HiddenPrefix + "s3/"
 
 // Config holds the dependencies of the handler. All but ReadClusterTime are required.
 type Config struct {
-	Volume api.Volume
+	Volume access.Volume
 	Tokens auth.TokenSource
 	Logger *slog.Logger
 	// ReadClusterTime, if not nil, replaces the local clock for signatures and the IDs of uploads.
@@ -32,9 +33,11 @@ type Config struct {
 }
 
 type handler struct {
-	Config
-	verifier  *verifier
-	checksums *checksumCache
+	gate            *access.Gate
+	logger          *slog.Logger
+	readClusterTime core.WallClock
+	verifier        *verifier
+	checksums       *checksumCache
 }
 
 // NewHandler returns the S3 front end. It must receive request paths that were not cleaned.
@@ -42,13 +45,17 @@ func NewHandler(config Config) http.Handler {
 	if config.ReadClusterTime == nil {
 		config.ReadClusterTime = time.Now
 	}
-	return &handler{Config: config, verifier: newVerifier(config.Tokens), checksums: newChecksumCache()}
+	return &handler{
+		gate: access.NewGate(config.Volume, config.Tokens), logger: config.Logger, readClusterTime: config.ReadClusterTime,
+		verifier: newVerifier(config.Tokens), checksums: newChecksumCache(),
+	}
 }
 
 // call is one request and its response.
 type call struct {
 	*handler
 	identity
+	session *access.Session
 	ctx     context.Context
 	writer  http.ResponseWriter
 	request *http.Request
@@ -78,7 +85,7 @@ func (c *call) verifySignature() (identity, error) {
 			return verified, err
 		}
 	}
-	now := c.ReadClusterTime()
+	now := c.readClusterTime()
 	verified, err := c.verifier.authenticateRequest(c.request, c.query, now)
 	if err == nil {
 		c.writer.Header().Set("Date", now.UTC().Format(http.TimeFormat))
@@ -98,7 +105,7 @@ func (c *call) serveRequest() (err error) {
 	if c.identity, err = c.verifySignature(); err != nil {
 		return err
 	}
-	if err := api.Admit(c.ctx, c.token); err != nil {
+	if c.session, err = c.gate.Admit(c.ctx, c.token); err != nil {
 		return err
 	}
 	c.moveQueryHeaders()
@@ -153,18 +160,14 @@ func parsePath(text string) (core.Path, error) {
 	return path, err
 }
 
-// authorizeOperation checks the resource in the URL. An operation checks any other path that it uses.
+// authorizeOperation checks the resource in the URL, and opens its hidden paths.
 func (c *call) authorizeOperation(selected *operation) error {
-	if selected.level != objectLevel && c.hasGrantUnder(cmp.Or(selected.grant, auth.AllGrants), c.path) {
-		return nil
-	}
-	if selected.grant == 0 {
+	err := c.session.OpenState(access.StateScope{
+		Prefix: statePrefix, Owner: c.path, Grants: cmp.Or(selected.grant, auth.AllGrants),
+		AcceptsPart: selected.level != objectLevel,
+	})
+	if err != nil && selected.grant == 0 {
 		return accessDenied.errorf("token %s has no grant in the bucket %.80q", c.token.ID, c.bucket)
 	}
-	return c.token.Authorize(selected.grant, c.path)
-}
-
-// hasGrantUnder reports whether the token has any of grants on any path that starts with prefix.
-func (c *call) hasGrantUnder(grants auth.Grant, prefix core.Path) bool {
-	return len(c.token.IntersectPrefix(grants, prefix)) > 0
+	return err
 }

@@ -112,7 +112,7 @@ func (c *call) parseListRequest(limitName string) (request core.ListRequest, pag
 		return request, page, err
 	}
 	page.Prefix, page.Delimiter = page.encodeKey(c.query.Get("prefix")), page.encodeKey(request.Delimiter)
-	return request, page, c.token.Authorize(auth.Read, request.Prefix)
+	return request, page, c.session.Authorize(auth.Read, request.Prefix)
 }
 
 // listOnePage differs from Volume.List in that a request.Limit of zero selects nothing.
@@ -120,7 +120,7 @@ func (c *call) listOnePage(request core.ListRequest) (core.Listing, error) {
 	if request.Limit == 0 {
 		return core.Listing{}, nil
 	}
-	return c.Volume.List(c.ctx, request)
+	return c.session.List(c.ctx, request)
 }
 
 // listObjects serves ListObjects and ListObjectsV2.

@@ -26,5 +26,5 @@ func (c *call) resolveMD5(file core.File) (core.File, core.MD5, error) {
 		return file, core.MD5{}, nil
 	}
 	// The wait is silent. nginx takes an interim response to HEAD for the final one, and gives that to another client.
-	return c.Volume.ResolveMD5(c.ctx, file)
+	return c.session.ResolveMD5(c.ctx, file)
 }

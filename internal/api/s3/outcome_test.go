@@ -10,7 +10,7 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/s3"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -107,11 +107,11 @@ func TestCommitOfFormat3KeepsItsOutcome(t *testing.T) {
 			delete(marker.Attributes.Metadata, "upload-commit-id")
 			marker.Attributes.Metadata["upload-etag"] = formatMD5ETag(uploadContent)
 			marker.Attributes.Expires = core.NewTimestamp(time.Now().Add(time.Hour))
-			marker, err := api.SaveMarker(s.Context(), files, volume.Target{Path: marker.Path, Attributes: marker.Attributes})
+			marker, err := access.SaveMarker(s.Context(), files, volume.Target{Path: marker.Path, Attributes: marker.Attributes})
 			require.NoError(s, err)
 			if wasLinked {
 				key := volume.Idempotency{Key: marker.Ref.String(), Expires: marker.Attributes.Expires}
-				_, err = api.SaveMarker(s.Context(), files, volume.Target{Path: bucket + "/key", Idempotency: key})
+				_, err = access.SaveMarker(s.Context(), files, volume.Target{Path: bucket + "/key", Idempotency: key})
 				require.NoError(s, err)
 			}
 			s.putObject("key", []byte("later"))

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -91,7 +91,7 @@ func (l partList) computeHash() string {
 // resolveParts returns the file of each listed part. A file names its content by fingerprint, so a
 // later upload of the same part number cannot change what is concatenated.
 func (c *call) resolveParts(open upload, list partList) ([]core.File, error) {
-	stored, err := api.ListAll(c.ctx, c.Volume, core.ListRequest{Prefix: open.getPartPrefix()})
+	stored, err := access.ListAll(c.ctx, c.session, core.ListRequest{Prefix: open.getPartPrefix()})
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +168,7 @@ func (c *call) addObjectChecksum(attributes *core.Attributes, open upload, list 
 
 // computePartChecksum reads a part that was uploaded without a checksum of algorithm.
 func (c *call) computePartChecksum(part core.File, algorithm *checksumAlgorithm) (string, error) {
-	_, body, err := c.Volume.Get(c.ctx, part.Path, func(current core.File) (volume.Range, error) {
+	_, body, err := c.session.Get(c.ctx, part.Path, func(current core.File) (volume.Range, error) {
 		if current.Fingerprint != part.Fingerprint {
 			return volume.Range{}, invalidPart.errorf("a part was replaced during the completion")
 		}

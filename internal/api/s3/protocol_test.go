@@ -17,7 +17,7 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
@@ -58,7 +58,7 @@ func TestExpectGetsContinueOrClosedConnection(t *testing.T) {
 }
 
 // slowMD5Volume takes 45 s to resolve an MD5.
-type slowMD5Volume struct{ api.Volume }
+type slowMD5Volume struct{ access.Volume }
 
 func (v slowMD5Volume) ResolveMD5(ctx context.Context, file core.File) (core.File, core.MD5, error) {
 	time.Sleep(45 * time.Second)

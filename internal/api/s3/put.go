@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
@@ -57,12 +58,12 @@ func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
 	if slices.ContainsFunc(body.checksums, func(declared checksum) bool { return declared.hash != nil }) {
 		request.VerifyStored = func(copier volume.ContentCopier) bool { return c.checksums.verifyStored(body, copier) }
 	}
-	result, err := c.Volume.Put(c.ctx, request)
+	result, err := c.session.Put(c.ctx, request)
 	if wasRead := body.err != nil; err == nil && wasRead && request.MaySkipBody && !body.fingerprint.IsZero() {
 		c.checksums.addVerified(body)
 	}
-	if api.UploadNeedsRecall(err) {
-		result, err = c.Volume.RecallSave(c.ctx, target, err)
+	if access.UploadNeedsRecall(err) {
+		result, err = c.session.RecallSave(c.ctx, target, err)
 	}
 	if errors.Is(err, core.ErrHashMismatch) && c.request.Header.Get(sha256Algorithm.metadataKey) != "" {
 		err = badDigest.errorf("%v", err)
@@ -72,7 +73,7 @@ func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
 
 func (c *call) maySkipBody(body *payload) bool {
 	// A presigned URL does not delegate the link grant.
-	if !c.token.HasGrantOn(auth.Link, c.path) || c.hasUnsignedHash || body.size < minSkippedBodySize {
+	if !c.session.HasGrant(auth.Link, c.path) || c.hasUnsignedHash || body.size < minSkippedBodySize {
 		return false
 	}
 	// A client that computes a trailer fails unless it has sent the whole body, and Content-MD5

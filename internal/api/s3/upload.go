@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/uploads"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -149,14 +150,14 @@ func (c *call) findUpload() (upload, error) {
 	if err != nil {
 		return upload{}, err
 	}
-	return readMarker(c.ctx, c.Volume, path)
+	return readMarker(c.ctx, c.session, path)
 }
 
 // findOpenUpload returns errNoSuchUpload only for an upload that can never be open again.
 func (c *call) findOpenUpload() (upload, error) {
 	found, err := c.findUpload()
 	for err == nil && found.isCommitted() {
-		found, err = revokeInterruptedCommit(c.ctx, c.Volume, found)
+		found, err = revokeInterruptedCommit(c.ctx, c.session, found)
 	}
 	if err == nil && found.isCompleted() {
 		err = errNoSuchUpload
@@ -176,9 +177,9 @@ func (c *call) createUpload() error {
 		return err
 	}
 	setMetadata(&attributes, uploadLayoutKey, "3")
-	id := fmt.Sprintf("%012x%x", c.ReadClusterTime().UnixMilli(), core.NewID[[16]byte]())
+	id := fmt.Sprintf("%012x%x", c.readClusterTime().UnixMilli(), core.NewID[[16]byte]())
 	target := volume.Target{Path: formatMarkerPath(c.path, id), Attributes: attributes, Lifetime: uploadLifetime}
-	if _, err := api.SaveMarker(c.ctx, c.Volume, target); err != nil {
+	if _, err := access.SaveMarker(c.ctx, c.session, target); err != nil {
 		return err
 	}
 	return c.writeResult("InitiateMultipartUploadResult", uploadName{echoName(c.bucket), echoName(c.key), id})
@@ -201,12 +202,7 @@ func (c *call) storeConditions(attributes *core.Attributes) error {
 	if size > maxConditionsSize {
 		return invalidArgument.errorf("If-Match and If-None-Match have %d bytes, the limit is %d", size, maxConditionsSize)
 	}
-	precondition := parsePrecondition(c.request.Header)
-	current, err := c.Volume.Stat(volume.KeepLastRead(c.ctx), c.path)
-	if errors.Is(err, core.ErrNotFound) {
-		return precondition.Check(nil)
-	}
-	return cmp.Or(err, precondition.Check(&current))
+	return c.session.CheckPrecondition(c.ctx, c.path, parsePrecondition(c.request.Header))
 }
 
 type uploadName struct {
@@ -259,8 +255,8 @@ func (c *call) uploadPart() error {
 		target.Idempotency = c.getIdempotency(target.Path, core.UnknownSize)
 		return c.writeSlowResult("CopyPartResult", func() (any, error) {
 			result, err := c.copyPart(target, open.getAlgorithm())
-			if api.CopyNeedsRecall(err) {
-				result, err = c.Volume.RecallSave(c.ctx, target, err)
+			if access.CopyNeedsRecall(err) {
+				result, err = c.session.RecallSave(c.ctx, target, err)
 			}
 			if err != nil {
 				return nil, err
@@ -295,9 +291,9 @@ func (c *call) abortUpload() error {
 		return err
 	}
 	for {
-		current, err := readMarker(c.ctx, c.Volume, path)
+		current, err := readMarker(c.ctx, c.session, path)
 		for err == nil && current.isCommitted() {
-			current, err = revokeCommit(c.ctx, c.Volume, current)
+			current, err = revokeCommit(c.ctx, c.session, current)
 		}
 		deletion := volume.DeleteRequest{Path: path, Idempotency: c.getIdempotency(path, 0)}
 		switch {
@@ -308,7 +304,7 @@ func (c *call) abortUpload() error {
 			}
 		case err == nil:
 			deletion.Precondition.ReadRef = current.Ref
-			if err = c.Volume.Delete(c.ctx, deletion); err == nil {
+			if err = c.session.Delete(c.ctx, deletion); err == nil {
 				c.deleteUploadData(current)
 			}
 		}
@@ -326,8 +322,8 @@ func (c *call) abortUpload() error {
 
 // deleteUploadData continues if the client disconnects. Files that it fails to delete expire.
 func (c *call) deleteUploadData(finished upload) {
-	if err := uploads.DeleteData(context.WithoutCancel(c.ctx), c.Volume, finished.getDataPrefix()); err != nil {
-		c.Logger.Warn("parts of a finished multipart upload remain until they expire",
+	if err := uploads.DeleteData(context.WithoutCancel(c.ctx), c.session, finished.getDataPrefix()); err != nil {
+		c.logger.Warn("parts of a finished multipart upload remain until they expire",
 			"path", c.path, "upload_id", finished.getID(), "error", err)
 	}
 }

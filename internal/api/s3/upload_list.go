@@ -98,7 +98,7 @@ func (c *call) listUploads() error {
 	}
 	// Completed uploads are omitted, so one page of the response may take several of the volume.
 	for hasMore := true; hasMore && request.Limit > 0; hasMore = result.IsTruncated {
-		listing, err := c.Volume.List(c.ctx, request)
+		listing, err := c.session.List(c.ctx, request)
 		if err != nil {
 			return err
 		}
@@ -116,7 +116,7 @@ func (c *call) listUploads() error {
 func (c *call) selectUnfinishedPrefixes(prefixes []core.Path) (selected []core.Path, _ error) {
 	for _, prefix := range prefixes {
 		for request := (core.ListRequest{Prefix: prefix, Limit: 1}); ; {
-			listing, err := c.Volume.List(c.ctx, request)
+			listing, err := c.session.List(c.ctx, request)
 			if err != nil {
 				return nil, err
 			}
@@ -141,7 +141,7 @@ func (c *call) selectUnfinished(markers []core.File) []core.File {
 			queries = append(queries, volume.Refusal{Target: current.buildObjectTarget(), Err: errUndecided})
 		}
 	}
-	outcomes, unfinished := c.Volume.RecallAll(c.ctx, queries), markers[:0]
+	outcomes, unfinished := c.session.RecallAll(c.ctx, queries), markers[:0]
 	for _, marker := range markers {
 		isLinked := upload{marker}.isCompleted()
 		if (upload{marker}).isCommitted() {

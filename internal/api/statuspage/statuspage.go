@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
@@ -35,12 +36,12 @@ var (
 )
 
 // NewHandler returns the handler of /-/ui.
-func NewHandler(volume api.Volume, tokens auth.TokenSource) http.Handler {
+func NewHandler(gate *access.Gate) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /-/ui/{$}", serveDocument)
 	mux.Handle("GET /-/ui/assets/{name}", http.StripPrefix("/-/ui", http.FileServerFS(files)))
 	mux.HandleFunc("POST /-/ui/download", func(w http.ResponseWriter, r *http.Request) {
-		if err := serveDownload(w, r, volume, tokens); err != nil {
+		if err := serveDownload(w, r, gate); err != nil {
 			// A browser may show this response as a page.
 			http.Error(w, "The download failed: "+err.Error(), api.PrepareError(w, err).Status)
 		}
@@ -61,27 +62,21 @@ func serveDocument(w http.ResponseWriter, _ *http.Request) {
 
 // serveDownload takes the token from a form body. A browser streams the response to a form to disk,
 // whereas a script that sets the Authorization header would have to buffer the file.
-func serveDownload(w http.ResponseWriter, r *http.Request, volume api.Volume, tokens auth.TokenSource) error {
+func serveDownload(w http.ResponseWriter, r *http.Request, gate *access.Gate) error {
 	r.Body = http.MaxBytesReader(w, io.NopCloser(api.WrapBody(w, r)), maxFormBytes)
 	if err := r.ParseForm(); err != nil {
 		return fmt.Errorf("%w: form: %w", core.ErrInvalid, err)
 	}
 	id, secret := auth.SplitBearer(r.PostForm.Get("token"))
-	token, err := auth.Authenticate(r.Context(), tokens, id, secret)
+	session, err := gate.Authenticate(r.Context(), id, secret)
 	if err != nil {
-		return err
-	}
-	if err := api.Admit(r.Context(), token); err != nil {
 		return err
 	}
 	filePath, err := core.ParsePath(r.URL.Query().Get("path"))
 	if err != nil {
 		return err
 	}
-	if err := token.Authorize(auth.Read, filePath); err != nil {
-		return err
-	}
-	return api.ServeFile(w, r, volume, filePath, func(header http.Header, _ core.File) {
+	return api.ServeFile(w, r, session, filePath, func(header http.Header, _ core.File) {
 		header.Del("Content-Encoding") // the browser would decode the stored bytes
 		header.Set("Content-Type", "application/octet-stream")
 		header.Set("Content-Disposition", formatDisposition(path.Base(string(filePath))))

@@ -10,7 +10,7 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -27,9 +27,9 @@ type Layout struct {
 
 // Sweep deletes the data that a failed node left behind, and that no client can list or abort. It is
 // safe to run at any time, on any node.
-func (l Layout) Sweep(ctx context.Context, files api.Volume) error {
+func (l Layout) Sweep(ctx context.Context, files access.Volume) error {
 	// The data is listed first, because a listing of the markers could miss that of a new upload.
-	data, err := api.ListAll(ctx, files, l.DataListing)
+	data, err := access.ListAll(ctx, files, l.DataListing)
 	orphaned := map[core.Path]bool{}
 	for _, prefix := range data.Prefixes {
 		orphaned[prefix] = true
@@ -43,7 +43,7 @@ func (l Layout) Sweep(ctx context.Context, files api.Volume) error {
 	if err != nil || len(orphaned) == 0 {
 		return err
 	}
-	markers, err := api.ListAll(ctx, files, l.MarkerListing)
+	markers, err := access.ListAll(ctx, files, l.MarkerListing)
 	if err != nil {
 		return err
 	}
@@ -62,9 +62,9 @@ func (l Layout) Sweep(ctx context.Context, files api.Volume) error {
 }
 
 // Concatenate saves the listed data files parts as one file.
-func Concatenate(ctx context.Context, files api.Volume, target volume.Target, parts []core.File) (core.File, error) {
+func Concatenate(ctx context.Context, files access.Volume, target volume.Target, parts []core.File) (core.File, error) {
 	var whole volume.SaveResult
-	err := api.UseListedContent(ctx, files, parts, func() (err error) {
+	err := access.UseListedContent(ctx, files, parts, func() (err error) {
 		whole, err = files.Concatenate(ctx, target, parts)
 		return err
 	})
@@ -72,10 +72,10 @@ func Concatenate(ctx context.Context, files api.Volume, target volume.Target, pa
 }
 
 // DeleteData deletes the files under the data prefix of an upload whose marker is gone or finished.
-func DeleteData(ctx context.Context, files api.Volume, dataPrefix core.Path) error {
-	listing, err := api.ListAll(ctx, files, core.ListRequest{Prefix: dataPrefix})
-	errs := api.DeleteConcurrently(listing.Files, func(file core.File) error {
-		return api.IgnoreNotFound(files.Delete(ctx, volume.DeleteRequest{Path: file.Path}))
+func DeleteData(ctx context.Context, files access.Volume, dataPrefix core.Path) error {
+	listing, err := access.ListAll(ctx, files, core.ListRequest{Prefix: dataPrefix})
+	errs := access.DeleteConcurrently(listing.Files, func(file core.File) error {
+		return access.IgnoreNotFound(files.Delete(ctx, volume.DeleteRequest{Path: file.Path}))
 	})
 	return cmp.Or(err, cmp.Or(errs...))
 }

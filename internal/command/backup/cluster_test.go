@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/admin"
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/api/native"
@@ -39,7 +40,7 @@ type testCluster struct {
 func newGateway(cluster *nodetest.Cluster) http.Handler {
 	node, logger := cluster.Nodes[0], slog.New(slog.DiscardHandler)
 	return gateway.New(gateway.Config{
-		Native: native.NewHandler(node.Volume, node.Mirror),
+		Native: native.NewHandler(access.NewGate(node.Volume, node.Mirror)),
 		OCI: oci.NewHandler(oci.Config{
 			Volume: node.Volume, Tokens: node.Mirror, Policies: node.Mirror, Logger: logger,
 		}),

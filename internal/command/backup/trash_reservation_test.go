@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -17,7 +17,7 @@ import (
 // reserveManifest leaves what a push or a restore of the manifest name does if it is canceled after its first write.
 func (c testCluster) reserveManifest(name string) {
 	path, _ := core.ParseImageReference(name)
-	_, err := api.SaveMarker(c.t.Context(), c.Nodes[0].Volume, volume.Target{Path: path, Attributes: core.Attributes{
+	_, err := access.SaveMarker(c.t.Context(), c.Nodes[0].Volume, volume.Target{Path: path, Attributes: core.Attributes{
 		Metadata: map[string]string{"placeholder": "true"}, Expires: core.NewTimestamp(time.Now().Add(time.Hour)),
 	}})
 	require.NoError(c.t, err)

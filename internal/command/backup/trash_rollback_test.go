@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/client"
-	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/oci"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -20,7 +20,7 @@ import (
 
 // refusingVolume refuses each link of refusedPath, after it has called beforeRefusal.
 type refusingVolume struct {
-	api.Volume
+	access.Volume
 	refusedPath   core.Path
 	beforeRefusal func()
 }

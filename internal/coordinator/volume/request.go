@@ -96,6 +96,8 @@ type LinkRequest struct {
 	Fingerprint core.Fingerprint
 	// Size is the declared size of the content, or core.UnknownSize.
 	Size int64
+	// Source, if not empty, is the path whose link has supplied Fingerprint. Whoever may read it needs no link grant.
+	Source core.Path
 	// CanUpload means that the caller supplies the bytes after a miss. Stored content of which no host
 	// confirms a replica then gives ErrUnconfirmed instead of core.ErrUnavailable. Claimant implies it.
 	CanUpload bool
@@ -116,7 +118,7 @@ type LinkRequest struct {
 // whatever the index knows, and so has the same S3 ETag.
 func NewRelink(target Target, source core.File) LinkRequest {
 	target.omitsMD5, target.sourceRef, target.sourceMD5 = true, source.Ref, source.MD5
-	return LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size}
+	return LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size, Source: source.Path}
 }
 
 // SaveResult describes an acknowledged save.

@@ -40,7 +40,7 @@ type Config struct {
 	Logger             *slog.Logger
 }
 
-// Volume is one node's coordinator. It implements api.Volume, which specifies its methods.
+// Volume is one node's coordinator. It implements access.Volume, which specifies its methods.
 type Volume struct {
 	config    Config
 	epochs    *core.EpochClock

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/admin"
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/api/native"
@@ -20,7 +21,7 @@ func Start(t testing.TB) (cluster *nodetest.Cluster, urls []string) {
 	logger := slog.New(slog.DiscardHandler)
 	for _, node := range cluster.Nodes {
 		server := httptest.NewServer(gateway.New(gateway.Config{
-			Native: native.NewHandler(node.Volume, node.Mirror), CheckReady: node.CheckReady,
+			Native: native.NewHandler(access.NewGate(node.Volume, node.Mirror)), CheckReady: node.CheckReady,
 			Admin: admin.NewHandler(admin.Config{
 				Operations: node, Control: node.Control, Mirror: node.Mirror, Router: node.Router, Volume: node.Volume,
 				Logger: logger,

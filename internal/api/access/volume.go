@@ -1,5 +1,4 @@
-// Package api holds what the HTTP front ends in its subdirectories share.
-package api
+package access
 
 import (
 	"cmp"
@@ -17,7 +16,7 @@ import (
 
 // Volume is the part of *volume.Volume that front ends use. Every operation on one path is
 // linearizable, and a successful save is durable on two hosts. Errors have the classes of package
-// core. An operation that makes no progress fails by itself within 15 s. Callers authorize.
+// core. An operation that makes no progress fails by itself within 15 s. A Session is a Volume that authorizes.
 type Volume interface {
 	FileSource
 	// Put saves a body.

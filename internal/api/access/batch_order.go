@@ -1,4 +1,4 @@
-package native
+package access
 
 import (
 	"cmp"
@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -21,7 +20,7 @@ type batchOrder struct {
 }
 
 // planBatchOrder refuses a path that is written twice, or deleted before it is copied.
-func planBatchOrder(writes []*batchWrite) (batchOrder, error) {
+func planBatchOrder(writes []*Write) (batchOrder, error) {
 	order := batchOrder{predecessors: map[int][]int{}}
 	writers, readers := make(map[core.Path]int, len(writes)), map[core.Path][]int{}
 	stageIndexes := make([]int, len(writes))
@@ -56,11 +55,11 @@ func planBatchOrder(writes []*batchWrite) (batchOrder, error) {
 
 // checkPredecessors returns the error of the operation at index if it must not run. A client repeats it together
 // with a predecessor whose failure is transient.
-func (o *batchOrder) checkPredecessors(writes []*batchWrite, index int) (err error) {
+func (o *batchOrder) checkPredecessors(writes []*Write, index int) (err error) {
 	for _, predecessor := range o.predecessors[index] {
 		switch failure := writes[predecessor].Err; {
 		case failure == nil:
-		case api.IsTransient(failure):
+		case IsTransient(failure):
 			err = fmt.Errorf("%w: operation %d must succeed first", core.ErrUnavailable, predecessor+1)
 		case errors.Is(failure, core.ErrKeyExpired): // An earlier attempt may have applied both operations.
 			return failure
@@ -76,7 +75,7 @@ func (o *batchOrder) checkPredecessors(writes []*batchWrite, index int) (err err
 
 // findCopiedRef returns the only version of its path that the operation at index may replace, or zero if no predecessor
 // has copied that path. If the copies have read different or unknown versions, it returns a ref that no file has.
-func (o *batchOrder) findCopiedRef(writes []*batchWrite, index int) (copied core.RefID) {
+func (o *batchOrder) findCopiedRef(writes []*Write, index int) (copied core.RefID) {
 	for _, predecessor := range o.predecessors[index] {
 		write := writes[predecessor]
 		if !write.isCopyOf(writes[index].target.Path) {
@@ -92,7 +91,7 @@ func (o *batchOrder) findCopiedRef(writes []*batchWrite, index int) (copied core
 
 // withholdPredecessors makes a client repeat an unfinished keyed write together with its failed predecessors, and with
 // the copies of its path. Alone, it would depend neither on their success nor on the copied version.
-func (o *batchOrder) withholdPredecessors(writes []*batchWrite) {
+func (o *batchOrder) withholdPredecessors(writes []*Write) {
 	for index, write := range slices.Backward(writes) {
 		if !write.isUnfinished() || write.target.Idempotency.Key == "" {
 			continue
@@ -110,8 +109,8 @@ func (o *batchOrder) withholdPredecessors(writes []*batchWrite) {
 }
 
 // isUnfinished reports whether a client may send the write again.
-func (w *batchWrite) isUnfinished() bool {
-	return w.Err != nil && (api.IsTransient(w.Err) || errors.Is(w.Err, core.ErrKeyExpired))
+func (w *Write) isUnfinished() bool {
+	return w.Err != nil && (IsTransient(w.Err) || errors.Is(w.Err, core.ErrKeyExpired))
 }
 
-func (w *batchWrite) isCopyOf(path core.Path) bool { return w.kind == wire.Copy && w.source == path }
+func (w *Write) isCopyOf(path core.Path) bool { return w.kind == wire.Copy && w.source == path }

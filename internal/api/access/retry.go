@@ -1,8 +1,7 @@
-package api
+package access
 
 import (
 	"errors"
-	"net/http"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -15,9 +14,3 @@ func UploadNeedsRecall(err error) bool {
 
 // CopyNeedsRecall is UploadNeedsRecall for a copy, whose source may have changed in any way since.
 func CopyNeedsRecall(err error) bool { return err != nil && !IsTransient(err) }
-
-// IsTransient reports whether a client should repeat the request that failed with err.
-func IsTransient(err error) bool {
-	status := ClassifyError(err).Status
-	return status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests
-}
