@@ -111,6 +111,7 @@ func (r *replica) startRightHalf(created *fsm.State) error {
 	case r.leadership == nil:
 		right.broadcastSignal(signalWake) // The candidate's request may have preceded this replica.
 	default:
+		r.returnMisroutedCommands()
 		r.logger.Info("split", "key", fmt.Sprintf("%q", created.Descriptor.Start), "right", right.id)
 		right.postFunction(func() { right.campaignEagerly(causeNewShard) })
 	}

@@ -34,6 +34,8 @@ type submission struct {
 	maxDelay time.Duration
 	// arrivedAt is the start of the queueing delay, or zero if that is not measured.
 	arrivedAt time.Time
+	// queuedAt is the time at which the commands entered the commandQueue.
+	queuedAt time.Time
 }
 
 // readRound is one ReadIndex request and the barriers that were queued before it.
@@ -52,6 +54,7 @@ type leadership struct {
 	// lastIndex is the index of the last entry proposed. Raft accepts no proposal from followers.
 	lastIndex uint64
 	proposed  map[uint64][]*submission
+	commands  commandQueue
 	// changeIndex is the index of the last membership change proposed.
 	changeIndex uint64
 	// resizeIndex is the index of the last split or merge proposed.
@@ -99,42 +102,28 @@ func finishSubmissions(submissions []*submission, ok bool) {
 	}
 }
 
-// acceptSubmissions proposes the queued commands in as few entries as possible.
+// acceptSubmissions queues the reads and the commands, and starts as many as their limits allow.
 func (r *replica) acceptSubmissions(submissions []*submission) {
-	if r.leadership == nil {
+	l := r.leadership
+	if l == nil {
 		finishSubmissions(submissions, false)
 		return
 	}
-	var batch []*submission
-	batchBytes, isReplicated := 0, len(submissions) > 0 && r.isReplicated()
 	for _, submitted := range submissions {
 		r.trackSubmission(submitted)
-		r.recordQueueing(submitted)
 		switch {
 		case len(submitted.operations) == 0:
-			r.leadership.queuedReads = append(r.leadership.queuedReads, submitted)
-		case !isReplicated && !r.machine.Handlers[submitted.operations[0].Code].AllowsSingleVoter:
-			submitted.done <- false
-		case submitted.awaited != nil && !r.leadership.filterCommands(submitted):
+			r.recordQueueing(submitted)
+			l.queuedReads = append(l.queuedReads, submitted)
+		case submitted.awaited != nil && !l.filterCommands(submitted):
 			submitted.done <- true
 		case fsm.ChangesDescriptor(&submitted.operations[0]):
-			r.proposeBatch([]*submission{submitted})
-			r.leadership.resizeIndex = r.leadership.lastIndex
-			r.descriptorIndex.Store(r.leadership.lastIndex)
+			r.proposeRangeChange(submitted)
 		default:
-			batch = append(batch, submitted)
-			for index := range submitted.operations {
-				batchBytes += submitted.operations[index].Msgsize()
-			}
-		}
-		if batchBytes >= maxProposalBytes {
-			r.proposeBatch(batch)
-			batch, batchBytes = nil, 0
+			l.commands.addSubmission(submitted)
 		}
 	}
-	if len(batch) > 0 {
-		r.proposeBatch(batch)
-	}
+	r.proposeQueuedCommands(maxUnappliedCommands)
 	r.startReadRound()
 }
 
@@ -168,6 +157,7 @@ func (r *replica) trackProposal(batch []*submission, isProposed bool) {
 	}
 	r.leadership.lastIndex++
 	r.leadership.proposed[r.leadership.lastIndex] = batch
+	r.leadership.commands.unappliedCount += countCommands(batch)
 }
 
 // takeSubmissions distributes the results of the entry at position and returns its submissions.
@@ -177,6 +167,7 @@ func (r *replica) takeSubmissions(position shard.Position, results []routing.Res
 	}
 	batch := r.leadership.proposed[position.Index]
 	delete(r.leadership.proposed, position.Index)
+	r.recordAppliedCommands(batch)
 	for _, submitted := range batch {
 		count := len(submitted.operations)
 		submitted.results, results = results[:count], results[count:]
@@ -236,6 +227,7 @@ func (r *replica) endLeadership() {
 	for _, batch := range l.proposed {
 		finishSubmissions(batch, false)
 	}
+	finishSubmissions(l.commands.submissions, false)
 	l.failReadRounds()
 	finishSubmissions(l.queuedReads, false)
 	if l.cancelTasks != nil {
