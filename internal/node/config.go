@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wutong-build/dedupvol/internal/background/balance"
+	"github.com/wutong-build/dedupvol/internal/background/health"
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -33,8 +35,9 @@ type Config struct {
 	CheckCertificate func() error
 	// ListSecretIDs, if not nil, identifies the cluster secrets that Transport accepts.
 	ListSecretIDs func() []string
-	// MeasureSchedulingDelay is that of health.Config. It is nil under a simulated clock.
+	// MeasureSchedulingDelay and SampleProcessor are those of health.Config. They are nil under a simulated clock.
 	MeasureSchedulingDelay func() time.Duration
+	SampleProcessor        func(ctx context.Context, isRequired bool) health.ProcessorSample
 	// MeasureCPUTime returns the total of the process. It is nil under a simulated clock.
 	MeasureCPUTime func() time.Duration
 	// NewFrontEndTask, if not nil, returns work of the layers above that starts on the leader of every shard.

@@ -17,6 +17,7 @@ func (n *Node) startHealthMonitor() {
 		Logger:      n.config.Logger,
 
 		MeasureSchedulingDelay: n.config.MeasureSchedulingDelay,
+		SampleProcessor:        n.config.SampleProcessor,
 	})
 	n.startLoop(n.Health.Run)
 }

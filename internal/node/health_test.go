@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/background/health"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
@@ -79,5 +80,34 @@ func TestSlowHostLosesItsWorkUntilItRecovers(t *testing.T) {
 		delay.Store(0)
 		time.Sleep(30 * time.Second)
 		requireSlow(false)
+	})
+}
+
+func TestStarvedHostLosesItsLeadersUnlessAllAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var firstLateness, otherLateness atomic.Int64
+		cluster := nodetest.Start(t, 4, func(config *node.Config) {
+			lateness := &otherLateness
+			if config.Address == nodetest.FormatAddress(0) {
+				lateness = &firstLateness
+			}
+			config.SampleProcessor = func(ctx context.Context, _ bool) health.ProcessorSample {
+				core.Sleep(ctx, time.Second)
+				return health.ProcessorSample{Lateness: time.Duration(lateness.Load()), Utilization: 0.2, ProbeDuration: time.Microsecond}
+			}
+		})
+		isFirstLeading := func() bool {
+			return slices.ContainsFunc(cluster.Nodes[0].Shards.ListStatuses(), func(status multiraft.Status) bool { return status.IsLeader })
+		}
+		firstLateness.Store(int64(50 * time.Millisecond))
+		otherLateness.Store(int64(20 * time.Millisecond))
+		time.Sleep(30 * time.Second)
+		require.True(t, isFirstLeading())
+		otherLateness.Store(int64(time.Millisecond))
+		time.Sleep(5 * time.Second)
+		require.False(t, isFirstLeading())
+		firstLateness.Store(0)
+		time.Sleep(30 * time.Second)
+		require.True(t, isFirstLeading())
 	})
 }

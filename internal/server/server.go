@@ -90,6 +90,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.Node.FS, config.Node.Transport, config.Node.Clock = counters.WrapFS(vfs.Default), peers, time.Now
 	config.Node.ListSecretIDs = peers.ListSecretIDs
 	config.Node.MeasureSchedulingDelay = new(health.SchedulingMeter).MeasureMeanDelay
+	config.Node.SampleProcessor = (&health.ProcessorMeter{MeasureCPUTime: measureCPUTime}).TakeSample
 	config.Node.MeasureCPUTime = measureCPUTime
 	config.Node.OnFatal = func(err error) {
 		logger.Error("fatal storage error", "error", err)

@@ -1,15 +1,17 @@
-// Package health finds out whether the disk or the network of the local node is much slower than those of its
-// peers, and records that as core.Member.IsSlow. Other packages then move work away from the node.
+// Package health finds out whether the disk, the network or the processor of the local node is much slower than those
+// of its peers, and records that as core.Member.IsSlow. Other packages then move work away from the node.
 //
 // A node compares itself with a peer at the same moment and by the same probes, so the verdict needs no
 // absolute threshold, ignores an overload of the whole cluster, and can change while the node gets no work.
-// It subtracts the time that its probes wait for a processor, because that follows the node's load.
+// It subtracts the time that its probes wait for a processor, because that follows the node's load. The processor has
+// its own verdict (starvation.go).
 package health
 
 import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +43,8 @@ type Config struct {
 	CountWrites func() int64
 	// MeasureSchedulingDelay, if not nil, has the contract of SchedulingMeter.MeasureMeanDelay.
 	MeasureSchedulingDelay func() time.Duration
+	// SampleProcessor, if not nil, has the contract of ProcessorMeter.TakeSample.
+	SampleProcessor func(ctx context.Context, isRequired bool) ProcessorSample
 	// SetSlow changes the node's member record.
 	SetSlow func(ctx context.Context, isSlow bool) error
 	Logger  *slog.Logger
@@ -51,6 +55,9 @@ type Monitor struct {
 	config        Config
 	disk, network verdict
 	isSlow        atomic.Bool
+	// isStarved and processorSample are the results of watchProcessor.
+	isStarved       atomic.Bool
+	processorSample atomic.Pointer[ProcessorSample]
 }
 
 // NewMonitor returns a Monitor and registers its handlers.
@@ -65,6 +72,11 @@ func (m *Monitor) IsSlow() bool { return m.isSlow.Load() }
 
 // Run takes samples and records their verdict until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	if m.config.SampleProcessor != nil {
+		watcher.Go(func() { m.watchProcessor(ctx) })
+	}
 	// An idle node shares its wake-up with other loops. Active nodes sample at different offsets from that.
 	offset, sampledCount := rand.N(sampleInterval/2), m.config.CountWrites()
 	for core.Sleep(ctx, core.ComputeTickDelay(sampleInterval)) {
@@ -99,7 +111,8 @@ func (m *Monitor) updateVerdicts(ctx context.Context) {
 
 func (m *Monitor) publishVerdict(ctx context.Context) {
 	recorded, isMember := m.config.Members.GetMember(m.config.Endpoint.Self())
-	isSlow := (m.disk.isSlow || m.network.isSlow) && (recorded.IsSlow || m.canAddSlowMember())
+	isStarved := m.isStarved.Load()
+	isSlow := (m.disk.isSlow || m.network.isSlow || isStarved) && (recorded.IsSlow || m.canAddSlowMember())
 	m.isSlow.Store(isSlow)
 	if !isMember || recorded.IsSlow == isSlow {
 		return
@@ -110,7 +123,7 @@ func (m *Monitor) publishVerdict(ctx context.Context) {
 	case isSlow:
 		coverage.Mark("node became slow")
 		m.config.Logger.Warn("the node is much slower than its peers, and gives up its leaderships and new data",
-			"is_disk_slow", m.disk.isSlow, "is_network_slow", m.network.isSlow)
+			"is_disk_slow", m.disk.isSlow, "is_network_slow", m.network.isSlow, "is_processor_slow", isStarved)
 	default:
 		coverage.Mark("slow node recovered")
 		m.config.Logger.Info("the node is no longer slow")

@@ -17,6 +17,7 @@ const (
 	sampleTimeout = 5 * time.Second
 	// maxReferenceCount bounds the connections that the samples of a node need.
 	maxReferenceCount = 4
+	minReferenceCount = 2
 )
 
 var (
@@ -33,6 +34,7 @@ type sample struct{ own, reference *latencies }
 
 func (m *Monitor) registerHandlers() {
 	measureMethod.Handle(m.config.Endpoint, m.measureLatencies)
+	processorMethod.Handle(m.config.Endpoint, m.serveProcessorSample)
 	pingMethod.Handle(m.config.Endpoint, func(context.Context, *paddedPing) (*codec.Empty, error) {
 		return &codec.Empty{}, nil
 	})
@@ -48,14 +50,19 @@ func (m *Monitor) measureLatencies(ctx context.Context, destination *core.NodeID
 	return &latencies{RoundTrip: answeredAt.Sub(start), Sync: time.Since(answeredAt)}, err
 }
 
-// takeSample returns false if the cluster has too few hosts, or a probe fails.
-func (m *Monitor) takeSample(ctx context.Context) (taken sample, ok bool) {
+// selectReferences returns the result of listReferences without the silent nodes.
+func (m *Monitor) selectReferences() (self core.Member, references []core.Member) {
 	members, _ := m.config.Members.ListMembers()
-	self, _ := m.config.Members.GetMember(m.config.Endpoint.Self())
-	references := slices.DeleteFunc(listReferences(self, members), func(member core.Member) bool {
+	self, _ = m.config.Members.GetMember(m.config.Endpoint.Self())
+	return self, slices.DeleteFunc(listReferences(self, members), func(member core.Member) bool {
 		return m.config.Endpoint.Silence().IsSilent(member.ID)
 	})
-	if len(references) < 2 {
+}
+
+// takeSample returns false if the cluster has too few hosts, or a probe fails.
+func (m *Monitor) takeSample(ctx context.Context) (taken sample, ok bool) {
+	self, references := m.selectReferences()
+	if len(references) < minReferenceCount {
 		return taken, false
 	}
 	order := rand.Perm(len(references))

@@ -1,0 +1,62 @@
+package health
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLateTimersMeanStarvationUnlessTheLoadExplainsThem(t *testing.T) {
+	const late, probe = 30 * time.Millisecond, 10 * time.Microsecond
+	usual, saturated := ProcessorSample{time.Millisecond, 0.3, probe}, ProcessorSample{late / 3, 0.9, probe}
+	for name, test := range map[string]struct {
+		own, reference ProcessorSample
+		isStarved      bool
+	}{
+		"starved":                  {ProcessorSample{late, 0.2, probe}, usual, true},
+		"starved beside idle ones": {ProcessorSample{late, 0.2, probe}, ProcessorSample{}, true},
+		"slow processor":           {ProcessorSample{late, 0.9, 3 * probe}, usual, true},
+		"hot":                      {ProcessorSample{late, 0.9, probe}, usual, false},
+		"all are busy":             {ProcessorSample{late, 0.9, probe}, saturated, false},
+		"slightly late":            {ProcessorSample{minExcessLateness, 0.2, probe}, ProcessorSample{}, false},
+	} {
+		outlier := ProcessorSample{time.Second, 1, probe}
+		require.Equal(t, test.isStarved, test.own.isStarvedBeside([]ProcessorSample{test.reference, outlier, test.reference}), name)
+	}
+}
+
+func TestEachRelapseDoublesTheRecovery(t *testing.T) {
+	normal := strings.Repeat(".", minRecoverySampleCount)
+	for samples, isStarved := range map[string]bool{
+		"xx.xx.xx":                               false,
+		"xxx" + normal[1:]:                       true,
+		"xxx" + normal:                           false,
+		"xxx" + normal[1:] + "x" + normal[1:]:    true,
+		"xxx" + normal + "xxx" + normal:          true,
+		"xxx" + normal + "xxx" + normal + normal: false,
+		"xxx" + strings.Repeat(".", 2*maxRecoverySampleCount) + "xxx" + normal: false,
+	} {
+		var tested starvationVerdict
+		for _, sample := range samples {
+			tested.addSample(sample == 'x')
+		}
+		require.Equal(t, isStarved, tested.isStarved, samples)
+	}
+}
+
+func TestOnlyAnActiveProcessSamplesItsProcessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start, cores := time.Now(), 0.0
+		meter := ProcessorMeter{MeasureCPUTime: func() time.Duration { return time.Duration(cores * float64(time.Since(start))) }}
+		takeSample := func() ProcessorSample { return meter.TakeSample(context.Background(), false) }
+		takeSample()
+		require.Zero(t, takeSample())
+		cores = 0.5
+		require.Zero(t, takeSample())
+		require.Positive(t, takeSample().Utilization)
+	})
+}
