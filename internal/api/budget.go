@@ -12,10 +12,6 @@ const (
 	// A buffer grows as bytes arrive, so a request that sends none holds only initialBufferSize.
 	initialBufferSize  = 8 << 10
 	bufferGrowthFactor = 8
-
-	// DocumentMemoryFactor is the BodyLimit.MemoryFactor of XML and JSON documents, in which an
-	// element of 4 bytes can decode to a struct of 48.
-	DocumentMemoryFactor = 16
 )
 
 // BodyLimit describes one kind of buffered body.

@@ -17,6 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/api/native"
 	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/api/registry"
 	"github.com/wutong-build/dedupvol/internal/api/s3"
 	"github.com/wutong-build/dedupvol/internal/api/statuspage"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -42,7 +43,7 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router,
 		Fsck: local.Fsck, Volume: local.Volume, Logger: logger,
 	})
-	registry := oci.NewHandler(oci.Config{
+	images := oci.NewHandler(oci.Config{
 		Volume: local.Volume, Tokens: local.Mirror, Policies: local.Mirror, Logger: logger,
 	})
 	s3Config := s3.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger}
@@ -52,7 +53,7 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 			if !slices.ContainsFunc(local.Shards.ListStatuses(), isSweepingLeader) {
 				continue
 			}
-			if err := errors.Join(registry.Sweep(ctx), s3.SweepUploads(ctx, s3Config)); err != nil && ctx.Err() == nil {
+			if err := errors.Join(registry.Sweep(ctx, local.Volume), s3.SweepUploads(ctx, s3Config)); err != nil && ctx.Err() == nil {
 				logger.Warn("sweep of interrupted requests failed", "error", err)
 			}
 		}
@@ -64,7 +65,7 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 	counters.Register(metrics)
 	return gateway.New(gateway.Config{
 		Native:      native.NewHandler(access.NewGate(local.Volume, local.Mirror)),
-		OCI:         registry,
+		OCI:         images,
 		S3:          s3.NewHandler(s3Config),
 		Admin:       administration,
 		StatusPage:  statuspage.NewHandler(access.NewGate(local.Volume, local.Mirror)),

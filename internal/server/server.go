@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
-	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/api/registry"
 	"github.com/wutong-build/dedupvol/internal/background/health"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/counters"
@@ -97,7 +97,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		os.Exit(1)
 	}
 	config.Node.NewFrontEndTask = func(local *node.Node) multiraft.Task {
-		return oci.NewRetentionTask(local.Volume, local.Mirror, logger)
+		return registry.NewRetentionTask(local.Volume, local.Mirror, logger)
 	}
 	local, err := openNode(config.Node)
 	if err != nil {

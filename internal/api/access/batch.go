@@ -14,6 +14,9 @@ import (
 )
 
 const (
+	// DocumentMemoryFactor is the memory for each byte of an XML or JSON document, in which an element of 4 bytes can
+	// decode to a struct of 48.
+	DocumentMemoryFactor = 16
 	// BatchItemCost is the memory of one file of a batch, here and in the volume, apart from its text.
 	BatchItemCost = 3 << 10
 	// TextMemoryFactor covers the copies of a path or an attribute in keys, commands and results.

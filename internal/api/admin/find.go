@@ -8,7 +8,7 @@ import (
 	"net/http"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/api/registry"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/service/index"
@@ -113,7 +113,7 @@ func (s *contentSearch) resolveMatches(ctx context.Context) ([]schema.Match, err
 		if file.Ref != ref.ID {
 			trashed, err := s.config.Volume.StatTrashed(ctx, ref.Path, ref.ID)
 			if err == nil {
-				matches = append(matches, oci.MatchTrashedLink(trashed))
+				matches = append(matches, registry.MatchTrashedLink(trashed))
 			} else if !errors.Is(err, core.ErrNotFound) {
 				return nil, err
 			}
@@ -130,7 +130,7 @@ func (s *contentSearch) resolveMatches(ctx context.Context) ([]schema.Match, err
 		}
 	}
 	for name, links := range linksByRepository {
-		found, err := oci.MatchLinks(ctx, s.config.Volume, name, links)
+		found, err := registry.MatchLinks(ctx, s.config.Volume, name, links)
 		if err != nil {
 			return nil, err
 		}

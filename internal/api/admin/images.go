@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"net/http"
 
-	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/api/registry"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
@@ -18,9 +18,9 @@ func (h *Handler) listImages(r *http.Request) (any, error) {
 		return nil, err
 	}
 	readable := getToken(r).IntersectPrefix(auth.Read, prefix)
-	query := oci.ImageQuery{Prefixes: readable, After: string(after), Limit: imagePageSize}
+	query := registry.ImageQuery{Prefixes: readable, After: string(after), Limit: imagePageSize}
 	if len(query.Prefixes) == 0 {
 		return nil, getToken(r).Authorize(auth.Read, prefix)
 	}
-	return oci.ListImages(r.Context(), h.config.Volume, query)
+	return registry.ListImages(r.Context(), h.config.Volume, query)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/api/registry"
 	"github.com/wutong-build/dedupvol/internal/background/retention"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
@@ -143,7 +143,7 @@ func (h *Handler) previewRule(r *http.Request) (any, error) {
 			}
 		}
 	}
-	for reference, err := range oci.PreviewRetention(r.Context(), h.config.Volume,
+	for reference, err := range registry.PreviewRetention(r.Context(), h.config.Volume,
 		h.config.Mirror.ListPolicies(), &rule, now) {
 		if err != nil {
 			return nil, err

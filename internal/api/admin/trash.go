@@ -14,7 +14,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/api/registry"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
@@ -103,7 +103,7 @@ func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
 		target.Modified = rankTime
 	case err != nil:
 		return nil, err
-	case oci.MayRollBack(current):
+	case registry.MayRollBack(current):
 		// A finished restore leaves no trashed version. This one rewrites the manifest, so that no rollback deletes it.
 	case needsAbsence:
 		return nil, fmt.Errorf("%w: the path exists", core.ErrPrecondition)
@@ -111,7 +111,7 @@ func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
 		return nil, fmt.Errorf("%w: the path was already restored from the trash", core.ErrPrecondition)
 	}
 	if file.Path.IsHidden() {
-		err = oci.RestoreImage(ctx, h.config.Volume, h.config.Mirror.ListPolicies(), file, target)
+		err = registry.RestoreImage(ctx, h.config.Volume, h.config.Mirror.ListPolicies(), file, target)
 	} else {
 		_, err = h.config.Volume.Link(ctx, volume.NewRelink(target, file))
 	}
@@ -127,7 +127,7 @@ func (h *Handler) resolveStored(ctx context.Context, path core.Path) (core.File,
 	current, err := h.namespace.Resolve(ctx, path)
 	if err != nil {
 		return core.File{}, err
-	} else if oci.IsReservation(current.File) {
+	} else if registry.IsReservation(current.File) {
 		return core.File{}, core.ErrNotFound
 	}
 	return current.File, nil

@@ -1,3 +1,4 @@
+// Package oci serves the repositories of package registry by the OCI distribution API 1.1.
 package oci
 
 import (
@@ -7,11 +8,10 @@ import (
 	"net/http"
 	"regexp"
 
-	"github.com/opencontainers/go-digest"
-	"golang.org/x/sync/singleflight"
-
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/access"
+	"github.com/wutong-build/dedupvol/internal/api/registry"
+	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
@@ -21,90 +21,79 @@ const (
 	versionHeader = "Docker-Distribution-API-Version"
 )
 
-// Config holds the dependencies of a Handler.
+// Config holds the dependencies of the handler.
 type Config struct {
 	Volume   access.Volume
 	Tokens   auth.TokenSource
-	Policies PolicySource
+	Policies registry.PolicySource
 	Logger   *slog.Logger
 }
 
-// Handler serves the URLs under /v2/. Its owner also calls Sweep periodically.
-type Handler struct {
-	config Config
-	gate   *access.Gate
-	// manifestPushes lets concurrent pushes of one manifest through this node share a generation.
-	manifestPushes singleflight.Group
-	// digestChecks lets the retries of a closing request share the reading of its blob.
-	digestChecks singleflight.Group
+type handler struct {
+	gate     *access.Gate
+	registry *registry.Registry
 }
 
-// NewHandler returns the registry front end of one node.
-func NewHandler(config Config) *Handler {
-	return &Handler{config: config, gate: access.NewGate(config.Volume, config.Tokens)}
+// NewHandler returns the handler of the URLs under /v2/ on one node.
+func NewHandler(config Config) http.Handler {
+	return &handler{access.NewGate(config.Volume, config.Tokens), registry.New(config.Policies, config.Logger)}
 }
 
-// call is one authorized request on a repository.
+// call is one request on a repository, and its response.
 type call struct {
-	repository
-	handler  *Handler
+	registry.Call
 	response http.ResponseWriter
 	request  *http.Request
-	token    *auth.Token
 	// reference is the last element of the URL path: a digest, a tag or an upload ID.
 	reference string
 }
 
 type route struct {
 	operation string
-	grants    auth.Grant
+	action    registry.Action
 	serve     func(*call, context.Context) error
 }
 
 // urlPattern captures the repository name, the kind of resource and the reference.
 var urlPattern = regexp.MustCompile(`^/v2/(.+)/(blobs/uploads|blobs|manifests|referrers|tags)/([^/]*)$`)
 
-// routes is keyed by method and kind of resource. HEAD needs the read or the write grant.
+// routes is keyed by method and kind of resource.
 var routes = map[string]route{
-	"HEAD blobs":           {"head_blob", auth.Read, (*call).serveBlobHead},
-	"GET blobs":            {"get_blob", auth.Read, (*call).serveBlobGet},
-	"DELETE blobs":         {"delete_blob", auth.Delete, (*call).serveBlobDelete},
-	"POST blobs/uploads":   {"start_upload", auth.Write, (*call).serveUploadPost},
-	"GET blobs/uploads":    {"get_upload", auth.Write, (*call).serveUploadGet},
-	"PATCH blobs/uploads":  {"append_upload", auth.Write, (*call).serveUploadPatch},
-	"PUT blobs/uploads":    {"complete_upload", auth.Write, (*call).serveUploadPut},
-	"DELETE blobs/uploads": {"cancel_upload", auth.Write, (*call).serveUploadDelete},
-	"HEAD manifests":       {"head_manifest", auth.Read, (*call).serveManifestGet},
-	"GET manifests":        {"get_manifest", auth.Read, (*call).serveManifestGet},
-	"PUT manifests":        {"put_manifest", auth.Write, (*call).serveManifestPut},
-	"DELETE manifests":     {"delete_manifest", auth.Delete, (*call).serveManifestDelete},
-	"GET referrers":        {"list_referrers", auth.Read, (*call).serveReferrerList},
-	"GET tags":             {"list_tags", auth.Read, (*call).serveTagList},
+	"HEAD blobs":           {"head_blob", registry.Check, (*call).serveBlobHead},
+	"GET blobs":            {"get_blob", registry.Pull, (*call).serveBlobGet},
+	"DELETE blobs":         {"delete_blob", registry.Delete, (*call).serveBlobDelete},
+	"POST blobs/uploads":   {"start_upload", registry.Push, (*call).serveUploadPost},
+	"GET blobs/uploads":    {"get_upload", registry.Push, (*call).serveUploadGet},
+	"PATCH blobs/uploads":  {"append_upload", registry.Push, (*call).serveUploadPatch},
+	"PUT blobs/uploads":    {"complete_upload", registry.Push, (*call).serveUploadPut},
+	"DELETE blobs/uploads": {"cancel_upload", registry.Push, (*call).serveUploadDelete},
+	"HEAD manifests":       {"head_manifest", registry.Check, (*call).serveManifestGet},
+	"GET manifests":        {"get_manifest", registry.Pull, (*call).serveManifestGet},
+	"PUT manifests":        {"put_manifest", registry.Push, (*call).serveManifestPut},
+	"DELETE manifests":     {"delete_manifest", registry.Delete, (*call).serveManifestDelete},
+	"GET referrers":        {"list_referrers", registry.Pull, (*call).serveReferrerList},
+	"GET tags":             {"list_tags", registry.Pull, (*call).serveTagList},
 }
 
-func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set(versionHeader, "registry/2.0")
 	if err := h.dispatchRequest(w, r); err != nil {
 		writeError(w, err)
 	}
 }
 
-func (h *Handler) dispatchRequest(w http.ResponseWriter, r *http.Request) error {
+func (h *handler) dispatchRequest(w http.ResponseWriter, r *http.Request) error {
 	session, err := api.Authenticate(r, h.gate)
 	if err != nil {
 		return err
 	}
-	token := session.GetToken()
 	if r.URL.Path == "/v2/" || r.URL.Path == "/v2" {
 		api.WriteJSON(w, http.StatusOK, struct{}{})
 		return nil
 	}
 	if r.URL.Path == "/v2/_catalog" && r.Method == http.MethodGet {
 		api.RecordOperation(w, "list_repositories")
-		if err := session.OpenState(access.StateScope{Prefix: rootPrefix, Grants: auth.Read, AcceptsPart: true}); err != nil {
-			return err
-		}
-		return (&call{repository{volume: session}, h, w, r, token, ""}).serveCatalog(r.Context())
+		return serveCatalog(w, r, session)
 	}
 	match := urlPattern.FindStringSubmatch(r.URL.Path)
 	if match == nil || match[2] == "tags" && match[3] != "list" {
@@ -115,26 +104,36 @@ func (h *Handler) dispatchRequest(w http.ResponseWriter, r *http.Request) error 
 		return fmt.Errorf("%w: %.20s on %s", access.ErrMethodNotAllowed, r.Method, match[2])
 	}
 	api.RecordOperation(w, route.operation)
-	repository, err := openRepository(session, match[1])
+	c := &call{response: w, request: r, reference: match[3]}
+	c.Call, err = h.registry.OpenRepository(session, match[1], route.action, registry.Client{
+		Address: r.RemoteAddr, UserAgent: r.UserAgent(), RepeatsCheck: r.Header.Get(versionHeader) != "",
+		KeepsLastRead: r.Header.Get(wire.KeepLastReadHeader) == "true", Errors: c,
+	})
 	if err != nil {
 		return err
 	}
-	if r.Method == http.MethodHead && token.HasGrantOn(auth.Write, repository.getPolicyPath()) {
-		route.grants = auth.Write // Every client sends HEAD during a push.
-	}
-	scope := access.StateScope{Prefix: rootPrefix, Owner: repository.getPolicyPath(), Grants: route.grants}
-	if err := session.OpenState(scope); err != nil {
-		return err
-	}
-	return route.serve(&call{repository, h, w, r, token, match[3]}, r.Context())
+	return route.serve(c, r.Context())
 }
 
-// hasGrant reports whether the token has grants on the repository.
-func (c *call) hasGrant(grants auth.Grant) bool { return c.token.HasGrantOn(grants, c.getPolicyPath()) }
+// RecordError attaches err to the request's log record.
+func (c *call) RecordError(err error) { api.RecordError(c.response, err) }
+
+// formatURL returns the absolute URL path of one of the repository's resources.
+func (c *call) formatURL(kind, reference string) string {
+	return "/v2/" + c.GetName() + "/" + kind + "/" + reference
+}
+
+// writeStatus responds with status, unless it returns err.
+func (c *call) writeStatus(status int, err error) error {
+	if err == nil {
+		c.response.WriteHeader(status)
+	}
+	return err
+}
 
 // writeCreated acknowledges a new blob or manifest. kind is "blobs" or "manifests".
-func (c *call) writeCreated(kind string, created digest.Digest) {
-	c.response.Header().Set("Location", c.formatURL(kind, created.String()))
-	c.response.Header().Set(digestHeader, created.String())
+func (c *call) writeCreated(kind, createdDigest string) {
+	c.response.Header().Set("Location", c.formatURL(kind, createdDigest))
+	c.response.Header().Set(digestHeader, createdDigest)
 	c.response.WriteHeader(http.StatusCreated)
 }

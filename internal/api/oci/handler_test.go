@@ -1,82 +1,43 @@
 package oci
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
-	"github.com/opencontainers/go-digest"
-	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 func TestEveryRouteIsAuthorized(t *testing.T) {
-	c := startCluster(t)
-	unauthenticated := c
-	unauthenticated.token = &auth.Token{ID: c.token.ID, Secret: "wrong"}
-	require.Contains(t, unauthenticated.requireStatus(401, "GET", "/v2/", nil).Header().Get("WWW-Authenticate"),
-		"Basic")
-	c.requireStatus(200, "GET", "/v2/", nil)
+	cluster := nodetest.Start(t, 3)
+	local := cluster.Nodes[0]
+	server := NewHandler(Config{Volume: local.Volume, Tokens: local.Mirror, Policies: local.Mirror})
+	requireResponse := func(token auth.Token, method, url string, status int, code string) http.Header {
+		request, response := httptest.NewRequestWithContext(t.Context(), method, url, nil), httptest.NewRecorder()
+		request.SetBasicAuth(token.GetKeyID(), token.Secret)
+		server.ServeHTTP(response, request)
+		require.Equal(t, status, response.Code, "%s %s: %s", method, url, response.Body)
+		require.Contains(t, response.Body.String(), code)
+		return response.Header()
+	}
+	unauthenticated := auth.Token{ID: cluster.RootToken.ID, Secret: "wrong"}
+	require.Contains(t, requireResponse(unauthenticated, "GET", "/v2/", 401, "").Get("WWW-Authenticate"), "Basic")
+	requireResponse(cluster.RootToken, "GET", "/v2/", 200, "")
 	for key := range routes {
 		method, kind, _ := strings.Cut(key, " ")
 		url := "/v2/team-b/" + kind + "/list"
-		unauthenticated.requireError(401, "UNAUTHORIZED", method, url, nil)
-		c.withToken(auth.AllGrants, "team/").requireError(403, "DENIED", method, url, nil)
+		requireResponse(unauthenticated, method, url, 401, `"code":"UNAUTHORIZED"`)
+		requireResponse(cluster.CreateToken(auth.AllGrants, "team/"), method, url, 403, `"code":"DENIED"`)
 		otherGrants := map[string]auth.Grant{
 			"GET": auth.Delete, "HEAD": auth.Delete, "DELETE": auth.Read | auth.Write,
 		}[method]
 		if otherGrants == 0 || kind == "blobs/uploads" {
 			otherGrants = auth.Read | auth.Delete
 		}
-		c.withToken(otherGrants|auth.Link).requireError(403, "DENIED", method, url, nil)
+		requireResponse(cluster.CreateToken(otherGrants|auth.Link), method, url, 403, `"code":"DENIED"`)
 	}
-	image := prepareImage(c.withToken(auth.Write, "team/"), "team")
-	require.Equal(t, 201, image.pushManifest())
-	image.requireStatus(200, "HEAD", formatBlobURL("team", image.layer), nil)
-	image.requireError(403, "DENIED", "GET", formatBlobURL("team", image.layer), nil)
-}
-
-func formatMountURL(name, sourceName string, content []byte) string {
-	return "/v2/" + name + "/blobs/uploads/?mount=" + digest.FromBytes(content).String() + "&from=" + sourceName
-}
-
-func TestDigestGivesNoAccessWithoutLinkGrant(t *testing.T) {
-	c := startCluster(t)
-	secret, shared := []byte("secret"), []byte("shared")
-	c.pushBlob("private", secret)
-	c.pushBlob("team/base", shared)
-
-	team := c.withToken(auth.Read|auth.Write|auth.Delete, "team/")
-	for _, sourceName := range []string{"private", "team/base", ""} {
-		team.requireStatus(202, "POST", formatMountURL("team/app", sourceName, secret), nil)
-	}
-	team.requireError(400, "DIGEST_INVALID", "PUT",
-		team.startUpload("team/app")+"?digest="+digest.FromBytes(secret).String(), nil)
-	team.requireError(400, "MANIFEST_BLOB_UNKNOWN", "PUT", "/v2/team/app/manifests/a",
-		encodeManifest(t, imagespec.Manifest{}, secret))
-
-	team.requireStatus(201, "POST", formatMountURL("team/app", "team/base", shared), nil)
-	foreign := describeContent(secret)
-	foreign.MediaType = "application/vnd.oci.image.layer.nondistributable.v1.tar"
-	team.requireStatus(201, "PUT", "/v2/team/app/manifests/a",
-		encodeManifest(t, imagespec.Manifest{Layers: []imagespec.Descriptor{foreign}}, shared))
-	for _, method := range []string{"HEAD", "GET", "DELETE"} {
-		team.requireStatus(404, method, formatBlobURL("team/app", secret), nil)
-	}
-}
-
-func TestHeadLinksStoredContentUnlessDeleted(t *testing.T) {
-	c := startCluster(t)
-	content := []byte("layer")
-	url := formatBlobURL("app", content)
-	c.pushBlob("base", content)
-	c.requireStatus(404, "GET", url, nil)
-	c.withToken(auth.Read|auth.Link).requireStatus(404, "HEAD", url, nil)
-	require.Equal(t, "5", c.requireStatus(200, "HEAD", url, nil).Header().Get("Content-Length"))
-	c.requireContent(url, content)
-	c.requireStatus(202, "DELETE", url, nil)
-	c.requireStatus(404, "HEAD", url, nil)
-	c.requireStatus(201, "POST", formatMountURL("app", "", content), nil)
-	c.requireContent(url, content)
 }

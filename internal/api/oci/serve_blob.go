@@ -2,96 +2,80 @@ package oci
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
-
-	"github.com/opencontainers/go-digest"
+	"strconv"
 
 	"github.com/wutong-build/dedupvol/internal/api"
-	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
-	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/api/registry"
 )
 
 func (c *call) serveBlobGet(ctx context.Context) error {
-	blobDigest, err := parseDigest(c.reference)
-	if err != nil {
-		return err
-	}
-	for {
-		link, err := c.findBlob(ctx, blobDigest)
-		if err != nil {
-			return err
-		}
-		// If this link was removed since it was listed, another may remain.
-		if err := c.serveFile(link, blobDigest); !errors.Is(err, core.ErrNotFound) {
-			return err
-		}
-	}
+	return c.ReadBlob(ctx, c.reference, c.serveFile)
 }
 
 func (c *call) serveBlobHead(ctx context.Context) error {
-	blobDigest, err := parseDigest(c.reference)
-	if err != nil {
-		return err
-	}
-	link, lease, err := c.findBlobAndLease(ctx, blobDigest)
-	switch {
-	case err == nil && c.hasGrant(auth.Write) && c.needsUpload(ctx, link):
-		err = fmt.Errorf("%w: no host confirms the bytes of %s", errBlobUnknown, blobDigest)
-	case err == nil && c.hasGrant(auth.Write):
-		// Pulls send HEAD too, and must succeed while the volume refuses writes.
-		rule := c.findRule(c.handler.config.Policies.ListPolicies())
-		if err := c.renewLease(ctx, blobDigest, link, lease, rule); errors.Is(err, errBlobUnknown) {
-			return err
-		} else if err != nil {
-			api.RecordError(c.response, err)
-		}
-	case errors.Is(err, errBlobUnknown) && !errors.Is(err, errBlobDeleted) && c.hasGrant(auth.Write|auth.Link):
-		link, err = c.linkOrClaim(ctx, blobDigest)
-	}
-	if err != nil {
-		return err
-	}
-	return c.serveFile(link, blobDigest)
+	return c.CheckBlob(ctx, c.reference, c.serveFile)
 }
 
 func (c *call) serveBlobDelete(ctx context.Context) error {
-	blobDigest, err := parseDigest(c.reference)
-	if err != nil {
-		return err
-	}
-	if err := c.deleteBlob(ctx, blobDigest); err != nil {
-		return err
-	}
-	// The volume logs only the deletes of paths that users can name.
-	c.handler.config.Logger.InfoContext(ctx, "delete", "path", c.name+"@"+blobDigest.String(), "token", c.token.ID)
-	c.response.WriteHeader(http.StatusAccepted)
-	return nil
+	return c.writeStatus(http.StatusAccepted, c.DeleteBlob(ctx, c.reference))
 }
 
-// mountBlob links a blob of the repository sourceName or, with the link grant, any stored content.
-// A source that the token cannot read gives the same result as one without the blob.
-func (c *call) mountBlob(ctx context.Context, blobDigest digest.Digest, sourceName string) (isMounted bool, err error) {
-	blob, err := core.File{}, errBlobUnknown
-	source, nameErr := openRepository(c.volume, sourceName)
-	if nameErr == nil && c.token.HasGrantOn(auth.Read, source.getPolicyPath()) {
-		blob, err = source.findBlob(ctx, blobDigest)
+func (c *call) serveUploadPost(ctx context.Context) error {
+	query := c.request.URL.Query()
+	if query.Has("mount") {
+		isMounted, err := c.MountBlob(ctx, query.Get("mount"), query.Get("from"))
+		if err != nil {
+			return err
+		} else if isMounted {
+			c.writeCreated("blobs", query.Get("mount"))
+			return nil
+		}
 	}
-	if errors.Is(err, errBlobUnknown) && c.hasGrant(auth.Link) {
-		blob = core.File{Size: core.UnknownSize}
-		blob.Fingerprint, err = c.resolveFingerprint(ctx, blobDigest)
+	if !query.Has("digest") {
+		return c.writeStatus(http.StatusAccepted, c.setUploadHeaders(c.StartUpload(ctx)))
 	}
+	err := c.setUploadHeaders(c.PutBlob(ctx, query.Get("digest"), c.getChunk()))
 	if err == nil {
-		target := inheritUploadMark(c.newLeaseTarget(blobDigest, core.Precondition{}), blob)
-		_, err = c.volume.Link(ctx, volume.LinkRequest{
-			Target: target, Fingerprint: blob.Fingerprint, Size: blob.Size, Source: blob.Path, CanUpload: true,
-			MaxVerificationWait: c.getVerificationTimeout(),
-		})
+		c.writeCreated("blobs", query.Get("digest"))
 	}
-	if errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrContentMissing) {
-		return false, nil
+	return err
+}
+
+func (c *call) serveUploadGet(ctx context.Context) error {
+	return c.writeStatus(http.StatusNoContent, c.setUploadHeaders(c.GetUpload(ctx, c.reference)))
+}
+
+func (c *call) serveUploadPatch(ctx context.Context) error {
+	return c.writeStatus(http.StatusAccepted, c.setUploadHeaders(c.AppendChunk(ctx, c.reference, c.getChunk())))
+}
+
+func (c *call) serveUploadPut(ctx context.Context) error {
+	blobDigest := c.request.URL.Query().Get("digest")
+	err := c.setUploadHeaders(c.CompleteUpload(ctx, c.reference, blobDigest, c.getChunk()))
+	if err == nil {
+		c.writeCreated("blobs", blobDigest)
 	}
-	return err == nil, err
+	return err
+}
+
+func (c *call) serveUploadDelete(ctx context.Context) error {
+	return c.writeStatus(http.StatusNoContent, c.CancelUpload(ctx, c.reference))
+}
+
+func (c *call) getChunk() registry.Chunk {
+	return registry.Chunk{
+		Range: c.request.Header.Get("Content-Range"), Length: c.request.ContentLength,
+		Body: api.WrapBody(c.response, c.request),
+	}
+}
+
+// setUploadHeaders tells the client where to continue, and returns err. By convention, zero bytes are "0-0".
+func (c *call) setUploadHeaders(status registry.UploadStatus, err error) error {
+	if header := c.response.Header(); status.ID != "" {
+		header.Set("Location", c.formatURL("blobs/uploads", status.ID))
+		header.Set("Docker-Upload-UUID", status.ID)
+		header.Set("Range", "0-"+strconv.FormatInt(max(status.Size-1, 0), 10))
+	}
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
@@ -23,7 +24,7 @@ const (
 )
 
 var xmlLimit = api.BodyLimit{
-	MaxSize: maxXMLSize, MemoryFactor: api.DocumentMemoryFactor,
+	MaxSize: maxXMLSize, MemoryFactor: access.DocumentMemoryFactor,
 	ErrTooLarge: messageTooLong.errorf("the XML body exceeds the limit of %d bytes", maxXMLSize),
 }
 

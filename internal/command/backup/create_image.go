@@ -17,7 +17,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
+	"github.com/wutong-build/dedupvol/internal/api/registry/descriptor"
 	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 

@@ -15,7 +15,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/api/registry"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
@@ -37,7 +37,7 @@ func (*pipeListener) Close() error   { return nil }
 func (*pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
 // pausedPolicies has no policies from roundOffset until the end of each roundDuration.
-type pausedPolicies struct{ oci.PolicySource }
+type pausedPolicies struct{ registry.PolicySource }
 
 func (p pausedPolicies) ListPolicies() core.Policies {
 	if time.Since(time.Now().Truncate(roundDuration)) >= roundOffset {
@@ -50,7 +50,7 @@ func (p pausedPolicies) ListPolicies() core.Policies {
 func startSimulatedCluster(t *testing.T, options ...nodetest.Option) testCluster {
 	cluster := nodetest.Start(t, 3, append(options, func(config *node.Config) {
 		config.NewFrontEndTask = func(local *node.Node) multiraft.Task {
-			return oci.NewRetentionTask(local.Volume, pausedPolicies{local.Mirror}, slog.New(slog.DiscardHandler))
+			return registry.NewRetentionTask(local.Volume, pausedPolicies{local.Mirror}, slog.New(slog.DiscardHandler))
 		}
 	})...)
 	return testCluster{Cluster: cluster, t: t, handler: newGateway(cluster)}.connectInMemory(cluster.RootToken)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/access"
-	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/api/registry"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -53,7 +53,7 @@ func TestRollbackOfAnIndexKeepsAChildWhoseOwnRestoreWasAnswered(t *testing.T) {
 			trashed, err := files.StatTrashed(t.Context(), files.refusedPath, core.RefID{})
 			require.NoError(t, err)
 
-			err = oci.RestoreImage(t.Context(), files, nil, trashed, volume.Target{})
+			err = registry.RestoreImage(t.Context(), files, nil, trashed, volume.Target{})
 			require.ErrorIs(t, err, core.ErrQuotaExceeded)
 			assert.NoError(t, childErr)
 			assert.Contains(t, cluster.readState().tagsByDigest, child.Digest.String())
