@@ -68,12 +68,29 @@ type File struct {
 	Clock *ShardClock `msg:"-"`
 }
 
-// Tree is what a link states about a directory tree. It requires Version5. See journal/tree-reclamation.md.
+// Tree is what a link states about a directory tree. It requires Version5. See docs/internals/trees.md.
 type Tree struct {
 	// Group is the hidden key of the leases and child lists of the save. The next save of the path uses it too.
 	Group                            Path
 	TotalSize, EntryCount, FileCount int64
+	Mark                             TreeMark
 }
+
+// TreeMark states what a save has verified of a subtree, and in which generation: a positive number that each forced
+// recovery raises. It is void in any other generation, and so is the zero value. A stronger mark is greater.
+type TreeMark uint64
+
+// NewTreeMark returns the mark of a subtree in which each node has a child list. hasMargin means that each content in it
+// has been listed with blobs that tolerate two failures.
+func NewTreeMark(generation uint64, hasMargin bool) TreeMark {
+	if hasMargin {
+		return TreeMark(generation<<1 | 1)
+	}
+	return TreeMark(generation << 1)
+}
+
+// GetGeneration returns the first argument of NewTreeMark.
+func (m TreeMark) GetGeneration() uint64 { return uint64(m >> 1) }
 
 // HasSameContent compares the fingerprints. A tree differs from a file that has the bytes of its root node.
 func (f *File) HasSameContent(other *File) bool {

@@ -14,6 +14,7 @@ import (
 func (n *Node) buildMachines() []multiraft.HostedMachine {
 	namespaceMachine := namespace.NewMachine(namespace.MachineConfig{
 		GetIndexGeneration:      n.getIndexGeneration,
+		GetTreeGeneration:       n.getTreeGeneration,
 		Members:                 n.Mirror,
 		GetPolicies:             n.Mirror.GetVersionedPolicies,
 		DeliverAcquisitions:     n.Maintenance.DeliverAcquisitions,
@@ -33,6 +34,15 @@ func (n *Node) buildMachines() []multiraft.HostedMachine {
 		}),
 		n.Control.NewMachine(n.removeDisplacedMembers, n.completeRemovals),
 	}
+}
+
+// getTreeGeneration returns the generation of a new core.TreeMark, or zero while a forced recovery suspends reclamation.
+func (n *Node) getTreeGeneration() uint64 {
+	version := n.Mirror.GetSuspensionVersion()
+	if n.Control.IsSuspendedByRecovery() {
+		return 0
+	}
+	return version.Lineage<<32 + version.Version + 1
 }
 
 // computeWatermarkLag returns the epochs within the reclaim delay, for which nothing needs the

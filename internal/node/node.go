@@ -172,9 +172,12 @@ func (n *Node) openServices() (err error) {
 	c.Volume.Watermark, c.Volume.IsReclaimSuspended = n.watermark, n.Control.IsReclaimSuspended
 	n.quotas = quota.NewGuard(n.Router, n.Mirror.ListPolicies)
 	c.Volume.ListPolicies, c.Volume.Quotas, c.Volume.Logger = n.Mirror.ListPolicies, n.quotas, c.Logger
+	c.Volume.RelinkTree = func(ctx context.Context, target *volume.Target, source *core.File) (volume.SaveResult, error) {
+		return n.Trees.Relink(ctx, target, source)
+	}
 	n.Volume = volume.New(c.Volume)
 	n.Trees = trees.New(trees.Config{
-		Router: n.Router, Volume: n.Volume, Watermark: n.watermark, IsReclaimSuspended: n.Control.IsReclaimSuspended,
+		Router: n.Router, Volume: n.Volume, Watermark: n.watermark, Members: n.Mirror, GetGeneration: n.getTreeGeneration,
 	})
 	n.Repairer = repair.New(repair.Config{
 		Router: n.Router, Content: contents, Members: n.Mirror, Logger: c.Logger, BlockSize: n.Blobs.BlockSize(),

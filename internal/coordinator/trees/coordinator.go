@@ -1,19 +1,18 @@
 // Package trees saves, reads and copies directory trees. volume.Volume deletes their links as any other. See
-// journal/tree-reclamation.md for the protocol.
+// docs/internals/trees.md for the protocol.
 //
-// It checks no access: a caller may name any stored content, as with the link grant.
+// It keeps no state between requests, apart from caches. Callers check the grants of a token and its proofs.
 //
 // Invariants:
 //   - A command carries the lowest epoch of the evidence for what it names, and never the current one.
 //   - A node is staged only after it was verified against its children, and the index lists the blobs of its files.
-//   - A link follows a probe of every file and node of its tree.
+//   - A link follows the check of its tree (safety rule 7).
 package trees
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -25,20 +24,20 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
-const (
-	// maxAttempts bounds the repetitions of a command that was fenced.
-	maxAttempts = 8
-	// leaseEpochCount is the lifetime of a lease: 2 minutes by default.
-	leaseEpochCount = 12
-)
+// maxAttempts bounds the repetitions of a command that was fenced.
+const maxAttempts = 8
+
+// ErrNotTree accompanies core.ErrInvalid in the refusal of a file where a tree is required.
+var ErrNotTree = errors.New("names a file, not a directory tree")
 
 // Config holds the dependencies of a Coordinator.
 type Config struct {
 	Router    *routing.Router
 	Volume    *volume.Volume
 	Watermark *watermark.Tracker
-	// IsReclaimSuspended returns true while a forced recovery may have lost subtrees or child lists.
-	IsReclaimSuspended func() bool
+	Members   core.Membership
+	// GetGeneration returns that of a new core.TreeMark, or zero while a forced recovery suspends reclamation.
+	GetGeneration func() uint64
 }
 
 // Coordinator performs the requests for trees on one node. It is safe for concurrent use.
@@ -47,33 +46,37 @@ type Coordinator struct {
 	epochs    *core.EpochClock
 	namespace namespace.Client
 	index     *index.Client
+	nodes     *nodeCache
+	margins   marginCache
 }
 
 // New returns a Coordinator.
 func New(config Config) *Coordinator {
 	return &Coordinator{
-		config: config, epochs: config.Router.Endpoint().Epochs(),
+		config: config, epochs: config.Router.Endpoint().Epochs(), nodes: newNodeCache(config.Volume),
 		namespace: namespace.NewClient(config.Router), index: index.NewClient(config.Router),
 	}
 }
 
-func (c *Coordinator) getLeaseLifetime() time.Duration { return leaseEpochCount * c.epochs.Interval() }
-
-// checkAvailability precedes each command that adds a ref.
-func (c *Coordinator) checkAvailability() error {
-	if c.config.IsReclaimSuspended() {
-		return fmt.Errorf("%w: trees cannot be used while a forced recovery has suspended reclamation", core.ErrUnavailable)
-	}
+func (c *Coordinator) requireVersion() error {
 	return c.config.Router.Endpoint().Versions().Require(core.Version5, "trees")
+}
+
+// getGeneration precedes the gathering of evidence for a save or a copy.
+func (c *Coordinator) getGeneration() (uint64, error) {
+	generation := c.config.GetGeneration()
+	if generation == 0 {
+		return 0, fmt.Errorf("%w: trees cannot be saved or copied until `dedupvol recover resume` has ended the forced recovery",
+			core.ErrUnavailable)
+	}
+	return generation, c.requireVersion()
 }
 
 // retryFenced calls attempt until it returns something other than core.ErrFenced. attempt gathers its evidence anew.
 func (c *Coordinator) retryFenced(ctx context.Context, attempt func() error) error {
 	for attemptCount := range maxAttempts {
-		// A floor can be one epoch ahead of all evidence.
-		core.Sleep(ctx, c.epochs.Interval()*time.Duration(attemptCount*(attemptCount-1))/(maxAttempts*maxAttempts))
-		if err := c.checkAvailability(); err != nil {
-			return err
+		if attemptCount > 1 { // A floor can be one epoch ahead of all evidence.
+			core.Sleep(ctx, c.epochs.Interval()*time.Duration(attemptCount*(attemptCount-1))/(maxAttempts*maxAttempts))
 		}
 		if err := attempt(); !errors.Is(err, core.ErrFenced) {
 			return err
@@ -91,44 +94,26 @@ func refuseUnknown(err error) error {
 	return err
 }
 
-// resolveTree returns core.ErrInvalid if path names a file.
-func (c *Coordinator) resolveTree(ctx context.Context, path core.Path) (namespace.Resolution, error) {
-	if err := path.Validate(); err != nil {
-		return namespace.Resolution{}, err
+// statTree returns ErrNotTree if path names a file.
+func (c *Coordinator) statTree(ctx context.Context, path core.Path) (core.File, error) {
+	file, err := c.config.Volume.Stat(ctx, path)
+	if err == nil && file.Tree == nil {
+		err = fmt.Errorf("%w: path %q %w", core.ErrInvalid, path, ErrNotTree)
 	}
-	resolved, err := c.namespace.Resolve(ctx, path)
-	if err == nil && resolved.File.Tree == nil {
-		err = fmt.Errorf("%w: path %q %w", core.ErrInvalid, path, errNotTree)
-	}
-	return resolved, err
+	return file, err
 }
 
-var errNotTree = errors.New("names a file, not a directory tree")
-
-// isAbsent reports whether err means that resolveTree has found no tree.
-func isAbsent(err error) bool { return errors.Is(err, core.ErrNotFound) || errors.Is(err, errNotTree) }
-
-// refreshEvidence returns the epochs of the subtrees that exist. known has the evidence that the caller has already. A
-// subtree whose child list is still queued keeps that, since the index cannot renew it.
-func (c *Coordinator) refreshEvidence(
-	ctx context.Context, subtrees []core.Fingerprint, known map[core.Fingerprint]core.Epoch,
-) (map[core.Fingerprint]core.Epoch, error) {
-	isRecent := func(fingerprint core.Fingerprint) bool { return c.config.Watermark.IsRecent(known[fingerprint]) }
-	for _, request := range []func(context.Context, []core.Fingerprint) []index.SubtreeAnswer{
-		c.index.LookupSubtrees, c.index.RenewSubtrees,
-	} {
-		var registered []core.Fingerprint
-		subtrees = slices.DeleteFunc(slices.Clone(subtrees), isRecent)
-		for position, answer := range request(ctx, subtrees) {
-			switch fingerprint := subtrees[position]; {
-			case answer.Err == nil:
-				known[fingerprint] = max(known[fingerprint], answer.Subtree.ReleaseEpoch)
-				registered = append(registered, fingerprint)
-			case !errors.Is(answer.Err, core.ErrContentMissing):
-				return nil, refuseUnknown(answer.Err)
-			}
-		}
-		subtrees = registered
+// findBase returns nil unless path names a tree. The use of a base is no read for retention.
+func (c *Coordinator) findBase(ctx context.Context, path core.Path) (*core.File, error) {
+	if path == "" {
+		return nil, nil
 	}
-	return known, nil
+	switch file, err := c.statTree(volume.KeepLastRead(ctx), path); {
+	case errors.Is(err, core.ErrNotFound), errors.Is(err, ErrNotTree):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	default:
+		return &file, nil
+	}
 }

@@ -1,87 +1,123 @@
 package trees
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"slices"
 	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/tree"
-	"github.com/wutong-build/dedupvol/internal/platform/batching"
 )
 
-// maxConcurrentLoads bounds the reads of nodes that one request has in progress.
-const maxConcurrentLoads = 16
+// maxCachedBytes holds the nodes of about 200,000 files.
+const maxCachedBytes = 64 << 20
 
-// nodeCache holds the nodes that one request has been given or has read. A cached node is no evidence for its subtree.
+// nodeCache holds decoded nodes for all requests. A cached node is no evidence that anything is stored.
 type nodeCache struct {
 	volume *volume.Volume
 
-	mu    sync.Mutex
-	nodes tree.NodeSet
+	mu        sync.Mutex
+	nodes     *simplelru.LRU[tree.Fingerprint, *tree.Node]
+	byteCount int
 }
 
-func (c *Coordinator) newNodeCache() *nodeCache {
-	return &nodeCache{volume: c.config.Volume, nodes: tree.NodeSet{}}
+func newNodeCache(source *volume.Volume) *nodeCache {
+	c := &nodeCache{volume: source}
+	onEvict := func(_ tree.Fingerprint, node *tree.Node) { c.byteCount -= estimateMemory(node) }
+	c.nodes, _ = simplelru.NewLRU(math.MaxInt, onEvict) // fails only for a size below 1
+	return c
 }
 
-func (c *nodeCache) addNodes(nodes ...*tree.Node) {
+func estimateMemory(node *tree.Node) int {
+	const itemSize = 160
+	byteCount := 2*len(node.Data) + itemSize*(2+len(node.Entries)+len(node.Children))
+	for index := range node.Entries {
+		byteCount += len(node.Entries[index].Path)
+	}
+	for index := range node.Children {
+		byteCount += len(node.Children[index].FirstPath) + len(node.Children[index].LastPath)
+	}
+	return byteCount
+}
+
+// addNode takes a node whose Data nothing else will change.
+func (c *nodeCache) addNode(node *tree.Node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, node := range nodes {
-		c.nodes[node.Fingerprint] = node
+	if !c.nodes.Contains(node.Fingerprint) {
+		c.nodes.Add(node.Fingerprint, node)
+		for c.byteCount += estimateMemory(node); c.byteCount > maxCachedBytes; {
+			c.nodes.RemoveOldest()
+		}
 	}
 }
 
-// loadNode returns core.ErrContentMissing unless the bytes are cached or stored.
-func (c *nodeCache) loadNode(ctx context.Context, fingerprint tree.Fingerprint, size int64) (*tree.Node, error) {
+// isLost reports whether err is that of a read which only an upload can make succeed.
+func isLost(err error) bool {
+	return errors.Is(err, core.ErrContentMissing) || errors.Is(err, core.ErrCorrupt)
+}
+
+// loadEach returns a node or an error for each of summaries. It uses only their Fingerprint and NodeSize.
+func (c *nodeCache) loadEach(ctx context.Context, summaries []tree.Summary) ([]*tree.Node, []error) {
+	nodes, errs := make([]*tree.Node, len(summaries)), make([]error, len(summaries))
+	var members []volume.Member
+	var positions []int
 	c.mu.Lock()
-	node := c.nodes[fingerprint]
+	for position := range summaries {
+		summary := &summaries[position]
+		if nodes[position], _ = c.nodes.Get(summary.Fingerprint); nodes[position] == nil {
+			members, positions = append(members, newMember(getNodeContent(summary))), append(positions, position)
+		}
+	}
 	c.mu.Unlock()
-	if node != nil {
-		return node, nil
+	if len(members) == 0 {
+		return nodes, errs
 	}
-	if size > tree.MaxNodeSize {
-		return nil, fmt.Errorf("%w: node %s has %d bytes, over %d", core.ErrTooLarge, fingerprint, size, tree.MaxNodeSize)
+	for rank, outcome := range c.volume.ReadMembers(ctx, members, false) {
+		position := positions[rank]
+		if nodes[position], errs[position] = decodeNode(&outcome); errs[position] == nil {
+			c.addNode(nodes[position])
+		}
 	}
-	reader, err := c.volume.OpenMember(ctx, core.Fingerprint(fingerprint), volume.Range{Length: size})
+	return nodes, errs
+}
+
+func decodeNode(outcome *volume.ReadOutcome) (*tree.Node, error) {
+	data, err := slices.Clone(outcome.Data), outcome.Err
+	if err == nil && outcome.Body != nil {
+		data, err = io.ReadAll(io.LimitReader(outcome.Body, tree.MaxNodeSize+1))
+	}
 	if err != nil {
 		return nil, err
 	}
-	defer reader.Close()
-	data, err := io.ReadAll(reader)
-	if err != nil {
-		return nil, err
+	node, err := tree.Decode(data)
+	if err == nil && core.Fingerprint(node.Fingerprint) != outcome.File.Fingerprint {
+		return nil, fmt.Errorf("%w: node %s does not have %d bytes", core.ErrInvalid, outcome.File.Fingerprint, outcome.File.Size)
 	}
-	if node, err = tree.Decode(data); err != nil {
-		return nil, classifyFormatError(err)
-	}
-	if node.Fingerprint != fingerprint {
-		return nil, fmt.Errorf("%w: node %s does not have %d bytes", core.ErrInvalid, fingerprint, size)
-	}
-	c.addNodes(node)
-	return node, nil
+	return node, ClassifyFormatError(err)
 }
 
 // loadNodes is a tree.Loader.
 func (c *nodeCache) loadNodes(ctx context.Context, summaries []tree.Summary) ([]*tree.Node, error) {
-	nodes, errs, positions := make([]*tree.Node, len(summaries)), make([]error, len(summaries)), make([]int, len(summaries))
-	for position := range positions {
-		positions[position] = position
-	}
-	batching.ProcessAll(positions, maxConcurrentLoads, func(position int) {
-		nodes[position], errs[position] = c.loadNode(ctx, summaries[position].Fingerprint, summaries[position].NodeSize)
-	})
+	nodes, errs := c.loadEach(ctx, summaries)
 	return nodes, cmp.Or(errs...)
 }
 
-// classifyFormatError gives an error of package tree its class of package core.
-func classifyFormatError(err error) error {
+func (c *nodeCache) loadRoot(ctx context.Context, root tree.Content) (*tree.Node, error) {
+	nodes, err := c.loadNodes(ctx, []tree.Summary{{Fingerprint: root.Fingerprint, NodeSize: root.Size}})
+	return nodes[0], err
+}
+
+// ClassifyFormatError gives an error of package tree its class of package core.
+func ClassifyFormatError(err error) error {
 	switch {
 	case errors.Is(err, tree.ErrTooLarge):
 		return fmt.Errorf("%w: %w", core.ErrTooLarge, err)
@@ -89,33 +125,4 @@ func classifyFormatError(err error) error {
 		return fmt.Errorf("%w: %w", core.ErrInvalid, err)
 	}
 	return err
-}
-
-// FileOpener supplies the bytes of a file that the cluster lacks.
-type FileOpener func(core.Fingerprint) (io.ReadCloser, error)
-
-// listMembers returns the distinct contents that nodes name themselves, with their own bytes. openFile may be nil.
-func listMembers(nodes []*tree.Node, openFile FileOpener) (members []volume.Member) {
-	isListed := map[tree.Content]bool{}
-	addMember := func(listed tree.Content, open func() (io.ReadCloser, error)) {
-		if !isListed[listed] {
-			isListed[listed] = true
-			members = append(members, volume.Member{
-				Fingerprint: core.Fingerprint(listed.Fingerprint), Size: listed.Size, Open: open,
-			})
-		}
-	}
-	for _, node := range nodes {
-		addMember(tree.Content{Fingerprint: node.Fingerprint, Size: node.NodeSize}, func() (io.ReadCloser, error) {
-			return io.NopCloser(bytes.NewReader(node.Data)), nil
-		})
-		for _, file := range node.ListContents() {
-			if openFile == nil {
-				addMember(file, nil)
-			} else {
-				addMember(file, func() (io.ReadCloser, error) { return openFile(core.Fingerprint(file.Fingerprint)) })
-			}
-		}
-	}
-	return members
 }

@@ -2,155 +2,109 @@ package trees
 
 import (
 	"context"
-	"errors"
+	"crypto/sha256"
 	"fmt"
-	"io/fs"
-	"math"
-	"slices"
+	"io"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/tree"
-	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
-// maxStagedNodeCount bounds the nodes of one command.
-const maxStagedNodeCount = 64
-
-// Stage verifies nodes, stores what the cluster lacks of them and of their files, and holds them. A node must follow
-// those of its children that neither the lease nor the cluster has. openFile may be nil. A missing file or child gives
-// core.ErrContentMissing.
-func (l *Lease) Stage(ctx context.Context, nodes []*tree.Node, openFile FileOpener) error {
-	l.nodes.addNodes(nodes...)
-	for chunk := range slices.Chunk(nodes, maxStagedNodeCount) {
-		if err := l.coordinator.retryFenced(ctx, func() error { return l.stageChunk(ctx, chunk, openFile) }); err != nil {
-			return err
-		}
-	}
-	return nil
+// StageRequest has nodes, and the reasons for which they may name their children. Without MayLink, a child node must be
+// in Nodes, held by the lease or part of its base. A file must be in Files or Proven, held, or in the base.
+type StageRequest struct {
+	// Nodes has each node after those of its children that it includes.
+	Nodes []*tree.Node
+	// Files are bodies. The lease holds those that none of Nodes names.
+	Files [][]byte
+	// MayLink lets Nodes name all stored files and subtrees.
+	MayLink bool
+	// Proven has the files whose proof of possession the caller has verified.
+	Proven map[tree.Fingerprint]bool
+	// BasePaths has the path in the base of each file that has moved.
+	BasePaths map[tree.Fingerprint]string
 }
 
-func (l *Lease) stageChunk(ctx context.Context, nodes []*tree.Node, openFile FileOpener) error {
-	var summaries []tree.Summary
-	for _, node := range nodes {
-		summaries = append(append(summaries, node.Children...), node.Summary)
+// Missing is what a client must send. Nothing shows whether the cluster has a child that the client may not name.
+type Missing struct {
+	Files []tree.Content
+	// Nodes must follow or accompany Files. A node follows its children.
+	Nodes []tree.Summary
+}
+
+// Stage verifies and holds each node of request whose children are all available. It stores nothing for the others, so
+// Missing includes the bodies that only they name. It neither changes nor retains the bytes of request.
+func (l *Lease) Stage(ctx context.Context, request StageRequest) (missing Missing, _ error) {
+	defer l.KeepAlive(ctx)()
+	bodies := map[tree.Content][]byte{}
+	var bodyOrder []tree.Content
+	for _, body := range request.Files {
+		if file := (tree.Content{Fingerprint: sha256.Sum256(body), Size: int64(len(body))}); file.Size > 0 && bodies[file] == nil {
+			bodies[file], bodyOrder = body, append(bodyOrder, file)
+		}
 	}
-	subtreeEpochs, err := l.findSubtrees(ctx, summaries)
-	if err != nil {
+	err := l.coordinator.retryFenced(ctx, func() error {
+		if err := l.checkSave(); err != nil {
+			return err
+		}
+		s := &staging{Lease: l, request: &request, bodies: bodies, bodyOrder: bodyOrder}
+		err := s.stageNodes(ctx)
+		missing = s.missing
 		return err
+	})
+	return missing, err
+}
+
+// PutFile stores and holds a body of any size. declared may have a zero Fingerprint, and core.UnknownSize.
+func (l *Lease) PutFile(ctx context.Context, declared tree.Content, body io.Reader) (tree.Content, error) {
+	defer l.KeepAlive(ctx)()
+	if err := l.checkSave(); err != nil {
+		return tree.Content{}, err
 	}
-	epoch := core.Epoch(math.MaxUint64)
-	// useSubtree reports whether the command can name the subtree, and lowers epoch to its evidence.
-	isStaged := map[tree.Fingerprint]bool{}
-	useSubtree := func(fingerprint tree.Fingerprint) bool {
-		evidenceEpoch, exists := subtreeEpochs[core.Fingerprint(fingerprint)]
-		if exists {
-			epoch = min(epoch, evidenceEpoch)
-		}
-		return exists || isStaged[fingerprint]
+	c, fingerprint := l.coordinator, core.Fingerprint(declared.Fingerprint)
+	holds, err := l.findHolds(ctx, []namespace.Target{newFileTarget(declared)})
+	if err != nil {
+		return tree.Content{}, err
 	}
-	var items []namespace.StagedItem
-	var newNodes []*tree.Node
-	for _, node := range nodes {
-		item := namespace.StagedItem{Target: namespace.Target{Fingerprint: core.Fingerprint(node.Fingerprint), IsSubtree: true}}
-		if isStaged[node.Fingerprint] {
-			continue
+	checkQuota := func(size int64) error {
+		if holds.States[0].IsHeld { // A retry adds nothing.
+			return nil
 		}
-		if !useSubtree(node.Fingerprint) {
-			for _, child := range node.Children {
-				if !useSubtree(child.Fingerprint) {
-					return fmt.Errorf("%w: node %s names the unknown node %s",
-						core.ErrContentMissing, node.Fingerprint, child.Fingerprint)
-				}
-			}
-			if err := l.addList(ctx, &item, node); err != nil {
+		return l.checkQuota(ctx, &holds.Lease, max(size, 0), 0)
+	}
+	if err := checkQuota(declared.Size); err != nil {
+		return tree.Content{}, err
+	}
+	member := c.config.Volume.PutMember(ctx, l.key.Group, fingerprint, declared.Size, body)
+	stored := tree.Content{Fingerprint: tree.Fingerprint(member.Fingerprint), Size: member.Size}
+	if member.Err == nil && declared.Size == core.UnknownSize {
+		member.Err = checkQuota(stored.Size)
+	}
+	if member.Err != nil || stored.Size == 0 {
+		return stored, member.Err
+	}
+	isRetry := false
+	return stored, c.retryFenced(ctx, func() error {
+		if isRetry {
+			if err := l.checkSave(); err != nil {
 				return err
 			}
-			newNodes = append(newNodes, node)
-		}
-		items, isStaged[node.Fingerprint] = append(items, item), true
-	}
-	for _, evidence := range l.coordinator.config.Volume.EnsureMembers(ctx, l.key.Group, listMembers(newNodes, openFile)) {
-		if evidence.Err != nil {
-			return evidence.Err
-		}
-		epoch = min(epoch, evidence.Epoch)
-	}
-	return l.sendStage(ctx, epoch, items)
-}
-
-// addList verifies node against its children, and gives item its child list. volume.EnsureMembers verifies the sizes of
-// its files.
-func (l *Lease) addList(ctx context.Context, item *namespace.StagedItem, node *tree.Node) error {
-	children, err := l.nodes.loadNodes(ctx, node.Children)
-	if errors.Is(err, core.ErrContentMissing) { // The watermark has passed the evidence for a child.
-		return fmt.Errorf("%w: a child of node %s is gone (%s)", core.ErrFenced, node.Fingerprint, err.Error())
-	} else if err != nil {
-		return err
-	}
-	sizes, subtrees := map[tree.Fingerprint]int64{}, map[tree.Fingerprint]tree.Summary{}
-	item.List, item.Children = namespace.NewListID(), []namespace.Target{{Fingerprint: item.Target.Fingerprint}}
-	for _, file := range node.ListContents() {
-		sizes[file.Fingerprint] = file.Size
-		item.Children = append(item.Children, namespace.Target{Fingerprint: core.Fingerprint(file.Fingerprint)})
-	}
-	for _, child := range children {
-		subtrees[child.Fingerprint] = child.Summary
-		item.Children = append(item.Children, namespace.Target{Fingerprint: core.Fingerprint(child.Fingerprint), IsSubtree: true})
-	}
-	if err := node.Verify(sizes, subtrees); err != nil {
-		return classifyFormatError(err)
-	}
-	for _, path := range []string{node.FirstPath, node.LastPath} {
-		replaced, exists, err := l.findBaseNode(ctx, node.Level, path)
-		if err != nil {
-			return err
-		}
-		if exists && !slices.Contains(item.ReplacedNodes, replaced) {
-			item.ReplacedNodes = append(item.ReplacedNodes, replaced)
-		}
-	}
-	return nil
-}
-
-// findBaseNode returns the node of the base at level whose range has path.
-func (l *Lease) findBaseNode(ctx context.Context, level int, path string) (_ core.Fingerprint, exists bool, _ error) {
-	if l.Base.Tree == nil {
-		return core.Fingerprint{}, false, nil
-	}
-	reader, err := l.NewBaseReader(ctx)
-	if err != nil {
-		return core.Fingerprint{}, false, err
-	}
-	found, err := reader.FindNode(ctx, level, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return core.Fingerprint{}, false, nil
-	}
-	return core.Fingerprint(found.Fingerprint), err == nil, err
-}
-
-func (l *Lease) isInBase(ctx context.Context, summary tree.Summary) (bool, error) {
-	found, exists, err := l.findBaseNode(ctx, summary.Level, summary.FirstPath)
-	return exists && found == core.Fingerprint(summary.Fingerprint), err
-}
-
-// findSubtrees returns the epoch of the evidence for each of summaries that exists: a hold, the base, or the index.
-func (l *Lease) findSubtrees(ctx context.Context, summaries []tree.Summary) (map[core.Fingerprint]core.Epoch, error) {
-	fingerprints := batching.Map(summaries, func(summary tree.Summary) core.Fingerprint {
-		return core.Fingerprint(summary.Fingerprint)
-	})
-	epochs, err := l.coordinator.namespace.FindHolds(ctx, l.key, append(fingerprints, l.Base.Fingerprint))
-	if err != nil {
-		return nil, classifyLeaseError(err)
-	}
-	if baseEpoch, isBaseHeld := epochs[l.Base.Fingerprint]; isBaseHeld {
-		for position, summary := range summaries {
-			if isShared, err := l.isInBase(ctx, summary); err != nil {
-				return nil, err
-			} else if isShared {
-				epochs[fingerprints[position]] = baseEpoch
+			if member = l.confirmFiles(ctx, []tree.Content{stored})[0]; member.Err != nil {
+				return fmt.Errorf("%w: the upload of %s must be repeated (%s)", core.ErrUnavailable, stored.Fingerprint, member.Err.Error())
 			}
 		}
-	}
-	return l.coordinator.refreshEvidence(ctx, fingerprints, epochs)
+		found := newMemberEvidence(&member, l.generation)
+		isRetry = true
+		return l.sendStage(ctx, found.epoch, []namespace.StagedItem{found.newItem(newFileTarget(stored))})
+	})
+}
+
+func (e evidence) newItem(target namespace.Target) namespace.StagedItem {
+	return namespace.StagedItem{Hold: namespace.Hold{Target: target, Mark: e.mark, IsConfirmed: e.isConfirmed}}
+}
+
+// checkQuota refuses a lease that would hold more than a tree at its path may have. A held file is later part of a leaf.
+func (l *Lease) checkQuota(ctx context.Context, current *namespace.Lease, fileSize, leafSize int64) error {
+	return l.coordinator.config.Volume.CheckQuota(ctx, l.Path, max(current.FileSize+fileSize, current.LeafSize+leafSize))
 }

@@ -1,10 +1,8 @@
 package trees_test
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,6 +19,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+	"github.com/wutong-build/dedupvol/internal/testsupport/treetest"
 )
 
 const testEpochInterval = time.Second
@@ -30,20 +29,20 @@ type fixture struct {
 	*nodetest.Cluster
 	t           *testing.T
 	node        *node.Node
-	files       map[core.Fingerprint][]byte
+	files       map[tree.Fingerprint][]byte
 	openedCount int
 }
 
 func runFixture(t *testing.T, test func(*testing.T, *fixture), options ...nodetest.Option) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.Start(t, 3, append(options, func(config *node.Config) { config.EpochInterval = testEpochInterval })...)
-		test(t, &fixture{Cluster: cluster, t: t, node: cluster.Nodes[0], files: map[core.Fingerprint][]byte{}})
+		test(t, &fixture{Cluster: cluster, t: t, node: cluster.Nodes[0], files: map[tree.Fingerprint][]byte{}})
 	})
 }
 
-func (f *fixture) openFile(fingerprint core.Fingerprint) (io.ReadCloser, error) {
+func (f *fixture) readFile(fingerprint tree.Fingerprint) []byte {
 	f.openedCount++
-	return io.NopCloser(bytes.NewReader(f.files[fingerprint])), nil
+	return f.files[fingerprint]
 }
 
 // buildTree returns three levels over 20 files, of which the last has lastContent. Each size is too high by sizeError.
@@ -71,8 +70,18 @@ func (f *fixture) buildTree(lastContent string, sizeError int64) (nodes []*tree.
 	return nodes
 }
 
+func (f *fixture) newSave(path core.Path, nodes []*tree.Node) *treetest.Save {
+	return &treetest.Save{Target: volume.Target{Path: path}, BasePath: path, Nodes: nodes, ReadFile: f.readFile, MayLink: true}
+}
+
 func (f *fixture) saveTree(path core.Path, nodes []*tree.Node) (core.File, error) {
-	return f.node.Trees.Save(f.t.Context(), volume.Target{Path: path}, path, nodes, f.openFile)
+	return f.newSave(path, nodes).Run(f.t.Context(), f.node.Trees)
+}
+
+func (f *fixture) copyTree(source, path core.Path) (volume.SaveResult, error) {
+	return f.node.Volume.Copy(f.t.Context(), source, func(core.File) (volume.Target, error) {
+		return volume.Target{Path: path, AcceptsTree: true}, nil
+	})
 }
 
 func (f *fixture) mustSaveTree(path core.Path, lastContent string) core.File {
@@ -86,10 +95,7 @@ func (f *fixture) deletePath(path core.Path) {
 }
 
 func (f *fixture) readLastFile(lease *trees.Lease) string {
-	reader, err := lease.OpenFile(f.t.Context(), "19")
-	require.NoError(f.t, err)
-	defer reader.Close()
-	data, err := io.ReadAll(reader)
+	data, err := treetest.ReadFile(f.t.Context(), lease.Base, "19")
 	require.NoError(f.t, err)
 	return string(data)
 }
@@ -121,7 +127,7 @@ func TestOverwriteUploadsAndKeepsOnlyWhatHasChanged(t *testing.T) {
 		require.Equal(t, 21, f.openedCount)
 		require.Equal(t, first.Tree.Group, second.Tree.Group)
 		f.waitForEntries(treeEntryCount)
-		lease, err := f.Nodes[1].Trees.OpenTree(t.Context(), "a")
+		lease, err := f.Nodes[1].Trees.OpenTree(t.Context(), treetest.Owner, "a")
 		require.NoError(t, err)
 		require.Equal(t, "second", f.readLastFile(lease))
 	})
@@ -131,9 +137,7 @@ func TestCopyOutlivesItsSource(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.mustSaveTree("a", "first")
 		time.Sleep(30 * testEpochInterval) // The logged epoch of the idle shard is no longer recent.
-		_, err := f.node.Trees.Copy(t.Context(), "a", func(core.File) (volume.Target, error) {
-			return volume.Target{Path: "b"}, nil
-		})
+		_, err := f.copyTree("a", "b")
 		require.NoError(t, err)
 		f.deletePath("a")
 		time.Sleep(30 * testEpochInterval)
@@ -146,7 +150,7 @@ func TestCopyOutlivesItsSource(t *testing.T) {
 func TestLeaseKeepsADeletedTreeUntilItExpires(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.mustSaveTree("a", "first")
-		lease, err := f.node.Trees.OpenTree(t.Context(), "a")
+		lease, err := f.node.Trees.OpenTree(t.Context(), treetest.Owner, "a")
 		require.NoError(t, err)
 		f.deletePath("a")
 		for range 8 {
@@ -156,15 +160,17 @@ func TestLeaseKeepsADeletedTreeUntilItExpires(t *testing.T) {
 		require.Equal(t, "first", f.readLastFile(lease))
 		f.waitForEntries(0)
 		require.ErrorIs(t, lease.Renew(t.Context()), trees.ErrLeaseEnded)
-		_, err = lease.OpenFile(t.Context(), "00")
+		_, err = treetest.ReadFile(t.Context(), lease.Base, "00")
 		require.ErrorIs(t, err, trees.ErrLeaseEnded)
 	})
 }
 
 func TestRefusedSavesLeaveNothing(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		nodes, target := f.buildTree("first", 0), volume.Target{Path: "a"}
-		_, err := f.node.Trees.Save(t.Context(), target, "a", nodes, nil)
+		nodes := f.buildTree("first", 0)
+		save := f.newSave("a", nodes)
+		save.ReadFile = func(tree.Fingerprint) []byte { return nil }
+		_, err := save.Run(t.Context(), f.node.Trees)
 		require.ErrorIs(t, err, core.ErrContentMissing, "without files")
 		_, err = f.saveTree("a", nodes[1:])
 		require.ErrorIs(t, err, core.ErrContentMissing, "without a leaf")
@@ -175,7 +181,9 @@ func TestRefusedSavesLeaveNothing(t *testing.T) {
 		require.ErrorIs(t, err, core.ErrSizeMismatch)
 		wrongNodes := f.buildTree("second", 0)
 		f.files[sha256.Sum256([]byte("second"))] = []byte("others")
-		_, err = f.saveTree("a", wrongNodes)
+		save = f.newSave("a", wrongNodes)
+		save.StreamsFiles = true
+		_, err = save.Run(t.Context(), f.node.Trees)
 		require.ErrorIs(t, err, core.ErrHashMismatch)
 		f.deletePath("b")
 		f.waitForEntries(0)
@@ -190,11 +198,13 @@ func TestTreeDiffersFromAFileWithTheBytesOfItsRoot(t *testing.T) {
 		for _, outcome := range f.node.Volume.GetAll(t.Context(), volume.GetAllRequest{Paths: []core.Path{"a"}}) {
 			require.ErrorIs(t, outcome.Err, core.ErrInvalid)
 		}
+		_, err = f.node.Volume.Copy(t.Context(), "a", func(core.File) (volume.Target, error) { return volume.Target{Path: "b"}, nil })
+		require.ErrorIs(t, err, volume.ErrIsTree)
 		link := volume.LinkRequest{Target: volume.Target{Path: "a"}, Fingerprint: saved.Fingerprint, Size: saved.Size}
 		_, err = f.node.Volume.Link(t.Context(), link)
 		require.NoError(t, err)
 		f.waitForEntries(1)
-		_, err = f.node.Trees.OpenTree(t.Context(), "a")
+		_, err = f.node.Trees.OpenTree(t.Context(), treetest.Owner, "a")
 		require.ErrorIs(t, err, core.ErrInvalid)
 		f.mustSaveTree("a", "first")
 		f.waitForEntries(treeEntryCount)

@@ -30,7 +30,7 @@ func (v *Volume) VerifyContent(ctx context.Context, fingerprint core.Fingerprint
 		ctx, cancel := context.WithTimeout(ctx, verificationTimeout+probe.EstimateMaxReadDuration(stored.Size))
 		defer cancel()
 		// Only ctx ends the wait, which leaves the blobs that are still being read core.Unknown.
-		verification := probe.Verification{Timeout: math.MaxInt64, AcceptsMargin: !requiresVerification(ctx)}
+		verification := probe.Verification{Timeout: math.MaxInt64, AcceptsMargin: !RequiresVerification(ctx)}
 		return v.config.Content.Verify(ctx, stored, 1, verification).CombinePresence()
 	})
 }

@@ -2,7 +2,6 @@ package volume
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +52,9 @@ type contentUse struct {
 func (v *Volume) useContent(ctx context.Context, path core.Path, use func(core.File) error) error {
 	return v.useContents(ctx, []core.Path{path}, func(uses []*contentUse) {
 		for _, only := range uses {
-			only.err = use(only.file)
+			if only.err = refuseTree(&only.file); only.err == nil {
+				only.err = use(only.file)
+			}
 		}
 	})[0]
 }
@@ -77,7 +78,7 @@ func (v *Volume) useContents(ctx context.Context, paths []core.Path, use func([]
 		pendingPaths := batching.Map(pending, func(current *contentUse) core.Path { return paths[current.position] })
 		for rank, outcome := range v.statPaths(ctx, pendingPaths, copyMemoryFactor) {
 			current := pending[rank]
-			if errs[current.position] = cmp.Or(outcome.Err, refuseTree(&outcome.File)); errs[current.position] == nil {
+			if errs[current.position] = outcome.Err; errs[current.position] == nil {
 				current.file, current.err = outcome.File, nil
 				resolved = append(resolved, current)
 			}

@@ -34,6 +34,12 @@ type batchRead struct {
 
 // GetAll yields the index and the outcome of each path, in order. It resolves all paths first.
 func (v *Volume) GetAll(ctx context.Context, request GetAllRequest) iter.Seq2[int, ReadOutcome] {
+	return v.yieldReads(ctx, &request, func() []*batchRead { return v.resolveReads(ctx, &request) })
+}
+
+func (v *Volume) yieldReads(
+	ctx context.Context, request *GetAllRequest, listReads func() []*batchRead,
+) iter.Seq2[int, ReadOutcome] {
 	return func(yield func(int, ReadOutcome) bool) {
 		memory, windowSize := admission.NewReservation(ctx), int64(minWindowSize)
 		defer memory.Release()
@@ -41,8 +47,8 @@ func (v *Volume) GetAll(ctx context.Context, request GetAllRequest) iter.Seq2[in
 			windowSize = maxWindowSize
 		}
 
-		for window := range batching.SplitBySize(v.resolveReads(ctx, &request), windowSize, v.getBufferedSize) {
-			if !v.yieldWindow(ctx, &request, window, windowSize == maxWindowSize, yield) {
+		for window := range batching.SplitBySize(listReads(), windowSize, v.getBufferedSize) {
+			if !v.yieldWindow(ctx, request, window, windowSize == maxWindowSize, yield) {
 				return
 			}
 		}
@@ -150,7 +156,7 @@ func (v *Volume) yieldRead(ctx context.Context, read *batchRead, yield func(int,
 	if read.Err == nil {
 		body, read.Err = v.openContent(ctx, read.File.Fingerprint, Range{Length: read.File.Size})
 	}
-	if errors.Is(read.Err, core.ErrContentMissing) {
+	if errors.Is(read.Err, core.ErrContentMissing) && read.File.Path != "" { // A member of a tree has no path.
 		read.File, body, read.Err = v.Get(ctx, read.File.Path, nil)
 	}
 	if read.Err == nil {

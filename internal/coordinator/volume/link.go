@@ -19,9 +19,12 @@ func (v *Volume) Link(ctx context.Context, request LinkRequest) (SaveResult, err
 func (v *Volume) LinkAll(ctx context.Context, requests []LinkRequest) []SaveOutcome {
 	outcomes := make([]SaveOutcome, len(requests))
 	saves, positions := make([]*save, 0, len(requests)), make([]int, 0, len(requests))
+	var treePositions []int
 	for position := range requests {
 		request := &requests[position]
-		if outcomes[position].Err = v.validateTarget(&request.Target); outcomes[position].Err == nil {
+		if request.sourceTree != nil {
+			treePositions = append(treePositions, position)
+		} else if outcomes[position].Err = v.validateTarget(&request.Target); outcomes[position].Err == nil {
 			saves, positions = append(saves, v.newLinkSave(request)), append(positions, position)
 		}
 	}
@@ -34,6 +37,9 @@ func (v *Volume) LinkAll(ctx context.Context, requests []LinkRequest) []SaveOutc
 		outcomes[positions[rank]] = s.getOutcome()
 	}
 	decodeEarlierAttributes(ctx, outcomes)
+	batching.ProcessAll(treePositions, maxConcurrentTreeLinks, func(position int) {
+		outcomes[position].SaveResult, outcomes[position].Err = v.relinkTree(ctx, &requests[position])
+	})
 	return outcomes
 }
 

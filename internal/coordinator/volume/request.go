@@ -51,6 +51,8 @@ type Target struct {
 	FallbackTrashAge time.Duration
 	// UploadOwner, if not empty, is the path whose quotas apply to a temporary link with an upload mark.
 	UploadOwner core.Path
+	// AcceptsTree lets the source of a copy or of NewRelink be a directory tree. Otherwise that gives ErrIsTree.
+	AcceptsTree bool
 	// omitsMD5 keeps an MD5 that only the index knows out of the link. Its S3 ETag would otherwise
 	// tell a token without the link grant that the content was stored before.
 	omitsMD5 bool
@@ -112,13 +114,19 @@ type LinkRequest struct {
 	MaxWait time.Duration
 	// MaxVerificationWait, if nonzero, lets the wait for hosts that hash large content grow up to this limit.
 	MaxVerificationWait time.Duration
+	// sourceTree is the argument of NewRelink, if that is the link of a tree.
+	sourceTree *core.File
 }
 
 // NewRelink returns the request that links the content of source at target. The link gets the MD5 of source, or none,
 // whatever the index knows, and so has the same S3 ETag.
 func NewRelink(target Target, source core.File) LinkRequest {
 	target.omitsMD5, target.sourceRef, target.sourceMD5 = true, source.Ref, source.MD5
-	return LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size, Source: source.Path}
+	request := LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size, Source: source.Path}
+	if source.Tree != nil {
+		request.sourceTree = new(source)
+	}
+	return request
 }
 
 // SaveResult describes an acknowledged save.

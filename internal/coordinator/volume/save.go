@@ -95,6 +95,8 @@ type save struct {
 	hasMissed, acceptsStaleMiss bool
 	// isMember means that a tree will name the content. The save then ends where it would link, with the evidence in link.
 	isMember bool
+	// isKept means that a tree keeps the member already, so the save needs no recent epoch.
+	isKept bool
 	// maxVerificationWait is that of LinkRequest.
 	maxVerificationWait time.Duration
 
@@ -147,6 +149,8 @@ func (s *save) chooseFirstStep() step {
 		return s.acceptEntry(index.Entry{LinkEpoch: s.epochs.Now()}, nil)
 	case s.hasMissed:
 		return stepSeal
+	case s.isKept: // No fence would refuse the blobs of a stale entry.
+		return stepRefresh
 	}
 	// A forced recovery may have lost the entry although its epoch is recent.
 	cached, _ := s.entries.Get(s.claim.Fingerprint)
@@ -247,7 +251,7 @@ func (s *save) acceptEntry(entry index.Entry, err error) step {
 	switch {
 	case entry.Size == 0:
 		return s.prepareStoredLink(nil)
-	case s.next != stepRenew && !s.config.Watermark.IsRecent(entry.LinkEpoch):
+	case s.next != stepRenew && !s.isKept && !s.config.Watermark.IsRecent(entry.LinkEpoch):
 		return stepRenew
 	}
 	return stepProbe

@@ -40,7 +40,11 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 		advanceSaves(ctx, v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRecheck)
 	case stepSeal:
 		uploads := batching.Map(saves, func(s *save) *content.Upload { return s.upload })
-		advanceSaves(ctx, v, saves, v.config.Content.SealAll(ctx, uploads), (*save).acceptSeal)
+		sealed := v.config.Content.SealAll(ctx, uploads)
+		if saves[0].isMember {
+			addExtraReplicas(ctx, sealed)
+		}
+		advanceSaves(ctx, v, saves, sealed, (*save).acceptSeal)
 	case stepLink:
 		v.sendLinks(ctx, saves)
 		v.joinCalls(ctx, performed.step, saves)
@@ -91,10 +95,7 @@ func (v *Volume) probeSaves(ctx context.Context, saves []*save, verification pro
 func (v *Volume) sendLinks(ctx context.Context, saves []*save) {
 	calls := batching.Map(saves, func(s *save) *namespace.LinkCall {
 		s.link.Caller = s.job.ctx
-		s.link.Origin = namespace.Origin{
-			SourceRef: s.target.sourceRef, IsDeduplicated: s.result.Deduplicated,
-			HasCopiedAttributes: s.target.sourceRef != core.RefID{} && s.target.Idempotency.Key != "",
-		}
+		s.link.Origin = s.target.buildOrigin(s.result.Deduplicated)
 		s.link.MayMiss = s.source == bytesOnRequest
 		s.link.Precondition.MinSize = s.reservation.ReplacedSize
 		return &s.link

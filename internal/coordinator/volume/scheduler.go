@@ -109,7 +109,7 @@ func (s *save) chooseLane(next step) lane {
 		}
 		return lane{step: next, verification: verification}
 	case stepSeal:
-		if !s.job.isBatch && s.size <= maxSharedSealSize && s.config.Content.IsSmall(s.size) {
+		if !s.job.isBatch && !s.isMember && s.size <= maxSharedSealSize && s.config.Content.IsSmall(s.size) {
 			return lane{step: next}
 		}
 	}

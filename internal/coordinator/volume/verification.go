@@ -18,13 +18,14 @@ func VerifyDuplicates(ctx context.Context) context.Context {
 	return context.WithValue(ctx, verifyDuplicatesKey{}, true)
 }
 
-func requiresVerification(ctx context.Context) bool { return ctx.Value(verifyDuplicatesKey{}) != nil }
+// RequiresVerification reports whether ctx is a result of VerifyDuplicates.
+func RequiresVerification(ctx context.Context) bool { return ctx.Value(verifyDuplicatesKey{}) != nil }
 
 // chooseVerification returns the argument of stepProbe. A save whose client could replace damaged blobs needs their
 // margin or their verdicts. If the client would wait without limit for another upload, it also waits long for the
 // verdicts, which spares it an upload.
 func (s *save) chooseVerification() probe.Verification {
-	isRequired := requiresVerification(s.job.ctx)
+	isRequired := RequiresVerification(s.job.ctx)
 	if s.isVerified || s.source == bytesUnavailable && !isRequired {
 		return probe.Verification{}
 	}

@@ -38,6 +38,8 @@ type Config struct {
 	ListPolicies       func() core.Policies
 	Quotas             *quota.Guard
 	Logger             *slog.Logger
+	// RelinkTree points target at the tree of source, or returns core.ErrContentMissing.
+	RelinkTree func(ctx context.Context, target *Target, source *core.File) (SaveResult, error)
 }
 
 // Volume is one node's coordinator. It implements access.Volume, which specifies its methods.

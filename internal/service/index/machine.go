@@ -84,6 +84,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 		return evaluateOutagePage(reader, config.GetTopology(), key, outage), nil
 	})
 	handleSubtrees(machine)
+	collectMargins := handleMargins(machine, config.GetTopology)
 	RefScanner.Handle(machine, refsum.MergeSources(scanRefs, scanSubtreeRefs))
 	BlobResolver.Handle(machine, func(reader *fsm.Reader, key shard.Key, id [16]byte) bool {
 		entry, _ := getEntry(reader, key)
@@ -91,5 +92,5 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 			return location.Blob == id
 		})
 	})
-	return multiraft.HostedMachine{Machine: machine, Tasks: append(config.Tasks, sums.holdCache)}
+	return multiraft.HostedMachine{Machine: machine, Tasks: append(config.Tasks, sums.holdCache, collectMargins)}
 }

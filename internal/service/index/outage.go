@@ -14,6 +14,7 @@ import (
 
 //go:generate go tool msgp -file outage.go -o outage_gen.go -io=false -tests=false -unexported
 //msgp:vartuple Outage OutageEffect outagePage
+//msgp:ignore weightedSource
 
 const (
 	// outagePageRowCount is the number of rows that one query scans, and minOutageSourceRowCount the least
@@ -109,14 +110,9 @@ func (o *Outage) isSurvivedBy(content core.Content, isRepairQueued bool) bool {
 func listOutageCandidates(
 	reader *fsm.Reader, topology *redundancy.Topology, start shard.Key, nodes []core.NodeID,
 ) (candidates []shard.Key, end shard.Key) {
-	// Each row of a source adds its weight to its key, and a key whose sum exceeds minParity is a candidate.
-	type source struct {
-		rows   iter.Seq2[fsm.Row, []byte]
-		weight int
-	}
 	minParity := len(nodes)
 	decisiveWeight := minParity + 1
-	sources := []source{{reader.Scan(fsm.Row{Table: repairTable, Key: start}), decisiveWeight}}
+	sources := []weightedSource{{reader.Scan(fsm.Row{Table: repairTable, Key: start}), decisiveWeight}}
 	if !isClassified(reader) {
 		minParity = 0
 	}
@@ -126,15 +122,27 @@ func listOutageCandidates(
 		case class.Scheme.IsCoded() || topology.IsFinal(class):
 			minParity = min(minParity, parity)
 		default:
-			sources = append(sources, source{scanClass(reader, class, start), decisiveWeight})
+			sources = append(sources, weightedSource{scanClass(reader, class, start), decisiveWeight})
 		}
 	}
 	if minParity < len(nodes) {
 		for _, node := range nodes {
-			sources = append(sources, source{scanNodeRowsFrom(reader, node, start), 1})
+			sources = append(sources, weightedSource{scanNodeRowsFrom(reader, node, start), 1})
 		}
 	}
+	return selectKeysByWeight(reader, start, sources, minParity)
+}
 
+// weightedSource yields rows in the order of their keys. Each adds weight to the sum of its key.
+type weightedSource struct {
+	rows   iter.Seq2[fsm.Row, []byte]
+	weight int
+}
+
+// selectKeysByWeight returns the sorted keys whose sums exceed maxOmittedSum, in the page from start up to end.
+func selectKeysByWeight(
+	reader *fsm.Reader, start shard.Key, sources []weightedSource, maxOmittedSum int,
+) (keys []shard.Key, end shard.Key) {
 	end = reader.Descriptor().End
 	isBeyondEnd := func(key shard.Key) bool { return end != "" && key >= end }
 	sums, rowLimit := map[shard.Key]int{}, max(outagePageRowCount/len(sources), minOutageSourceRowCount)
@@ -151,6 +159,6 @@ func listOutageCandidates(
 			sums[row.Key] += source.weight
 		}
 	}
-	maps.DeleteFunc(sums, func(key shard.Key, sum int) bool { return sum <= minParity || isBeyondEnd(key) })
+	maps.DeleteFunc(sums, func(key shard.Key, sum int) bool { return sum <= maxOmittedSum || isBeyondEnd(key) })
 	return slices.Sorted(maps.Keys(sums)), end
 }

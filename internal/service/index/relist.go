@@ -73,6 +73,7 @@ func (l blobLister) applyRelist(tx *fsm.Transaction, key shard.Key, request *rel
 	}
 	l.relistBlobs(tx, key, before, after)
 	setEntry(tx, key, &entry)
+	updateDegradedRow(tx, key, current, entry.ToContent(current.Fingerprint))
 	if !request.IsFinal {
 		newest := slices.Concat(after, added)
 		requestRepair(tx, key, newest[len(newest)-1].Blob)

@@ -47,7 +47,7 @@ type TreeAcquisition struct {
 	IsRoot bool
 	// List, if nonzero, is a child list in the group Ref.Path whose own refs the index has acknowledged.
 	List core.RefID
-	Mark uint64
+	Mark core.TreeMark
 }
 
 // AcquireTreeRefs is AcquireRefs for refs of either kind, which name no blobs.

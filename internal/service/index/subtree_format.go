@@ -7,7 +7,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// This file declares what the package stores or sends for trees. See journal/tree-reclamation.md.
+// This file declares what the package stores or sends for trees. See docs/internals/trees.md.
 
 //go:generate go tool msgp -file subtree_format.go -o subtree_gen.go -io=false -tests=false -unexported
 //msgp:vartuple Subtree subtreeRefValue acquireSubtreeRequest
@@ -21,6 +21,8 @@ const (
 	unreferencedSubtreeTable = 22 | fsm.Partitioned
 	// dropTable holds the rows of Drops.
 	dropTable = 23 | fsm.WithID
+	// degradedTable lists the entries whose blobs have tolerated two failures, and no longer do.
+	degradedTable fsm.Table = 24
 )
 
 var (
@@ -44,8 +46,7 @@ type Subtree struct {
 	// Group and List name the registered child list. They are zero until there is one.
 	Group core.Path
 	List  core.RefID
-	// Mark is that of journal/tree-durability.md, or zero.
-	Mark uint64
+	Mark  core.TreeMark
 }
 
 type subtreeRefValue struct {
@@ -61,5 +62,5 @@ type acquireSubtreeRequest struct {
 	IsRoot bool
 	// List, if nonzero, is a child list in the group Path whose own refs the index has acknowledged.
 	List core.RefID
-	Mark uint64
+	Mark core.TreeMark
 }

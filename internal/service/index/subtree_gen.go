@@ -27,7 +27,11 @@ func (z *Subtree) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "List")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Mark)
+	o, err = z.Mark.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Mark")
+		return
+	}
 	return
 }
 
@@ -72,7 +76,7 @@ func (z *Subtree) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Mark, bts, err = msgp.ReadUint64Bytes(bts)
+		bts, err = z.Mark.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Mark")
 			return
@@ -94,7 +98,7 @@ func (z *Subtree) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Subtree) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + z.ReleaseEpoch.Msgsize() + z.Group.Msgsize() + z.List.Msgsize() + msgp.Uint64Size
+	s = 1 + msgp.Int64Size + z.ReleaseEpoch.Msgsize() + z.Group.Msgsize() + z.List.Msgsize() + z.Mark.Msgsize()
 	return
 }
 
@@ -119,7 +123,11 @@ func (z *acquireSubtreeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "List")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Mark)
+	o, err = z.Mark.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Mark")
+		return
+	}
 	return
 }
 
@@ -164,7 +172,7 @@ func (z *acquireSubtreeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Mark, bts, err = msgp.ReadUint64Bytes(bts)
+		bts, err = z.Mark.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Mark")
 			return
@@ -186,7 +194,7 @@ func (z *acquireSubtreeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *acquireSubtreeRequest) Msgsize() (s int) {
-	s = 1 + z.Ref.Msgsize() + z.Path.Msgsize() + msgp.BoolSize + z.List.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Ref.Msgsize() + z.Path.Msgsize() + msgp.BoolSize + z.List.Msgsize() + z.Mark.Msgsize()
 	return
 }
 

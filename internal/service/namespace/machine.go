@@ -22,6 +22,8 @@ type MachineConfig struct {
 	DeliverTreeReleases     multiraft.Delivery[TreeRelease]
 	// GetIndexGeneration returns the newest known generation of the index shard of a content.
 	GetIndexGeneration func(core.Fingerprint) uint64
+	// GetTreeGeneration returns the generation of a new core.TreeMark, or zero while reclamation is suspended.
+	GetTreeGeneration func() uint64
 }
 
 // NewMachine returns the namespace state machine.
@@ -40,7 +42,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 		RetainedTables: []fsm.Table{trashTable},
 		RowTypes: fsm.RowTypes{
 			linkTable: &core.File{}, acquisitionTable: &Acquisition{}, trashTable: &TrashedFile{},
-			fsm.SettingTable: &shardSetting{}, listTable: &ChildList{},
+			fsm.SettingTable: &shardSetting{},
 		},
 		Measure: func(reader *fsm.Reader, key shard.Key, value []byte) shard.Counters {
 			return measureLink(new(decodeLink(reader, key, value)))
@@ -80,7 +82,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	creationQuery.Handle(machine, usage.serveCreations)
 	timesQuery.Handle(machine, usage.serveTimes)
 	agedQuery.Handle(machine, usage.serveAged)
-	handleTrees(machine)
+	config.handleTrees(machine)
 	return multiraft.HostedMachine{Machine: machine, Tasks: tasks}
 }
 

@@ -3,6 +3,9 @@ package namespace
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
 	"iter"
 	"time"
 
@@ -19,24 +22,54 @@ type LeaseKey struct {
 	ID    uint64
 }
 
-func (k LeaseKey) newHeader(epoch core.Epoch) fsm.Header {
-	return fsm.Header{Key: shard.Key(k.Group), ID: core.NewID[core.CommandID](), Epoch: epoch}
+// NewLeaseKey returns the key of a new lease in group.
+func NewLeaseKey(group core.Path) LeaseKey {
+	id := core.NewID[core.RefID]()
+	return LeaseKey{Group: group, ID: binary.BigEndian.Uint64(id[:])}
 }
 
-// OpenLease writes a lease that expires after lifetime. lease.ID must be random, and new for each call.
-func (c Client) OpenLease(ctx context.Context, lease LeaseKey, lifetime time.Duration) error {
-	header := lease.newHeader(c.router.Endpoint().Epochs().Now())
-	_, err := openLeaseCommand.Call(ctx, c.router, header, &leaseRequest{Lease: lease.ID, Lifetime: lifetime})
+// String returns hexadecimal digits.
+func (k LeaseKey) String() string { return fmt.Sprintf("%016x%s", k.ID, k.Group[len(groupPrefix):]) }
+
+// ParseLeaseKey undoes LeaseKey.String.
+func ParseLeaseKey(text string) (_ LeaseKey, isValid bool) {
+	const idSize = 8
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != idSize+len(core.RefID{}) {
+		return LeaseKey{}, false
+	}
+	return LeaseKey{Group: formatGroup(core.RefID(decoded[idSize:])), ID: binary.BigEndian.Uint64(decoded)}, true
+}
+
+// StageCall writes holds, and lets the lease expire after Lifetime.
+type StageCall struct {
+	Lease    LeaseKey
+	Lifetime time.Duration
+	// Epoch is the lowest of the evidence for Items, and Generation that of the lease. core.ErrFenced means that one of
+	// them is too old.
+	Epoch      core.Epoch
+	Generation uint64
+	Items      []StagedItem
+}
+
+func (s *StageCall) encode(value Lease) (fsm.Header, *stageRequest) {
+	value.Generation = s.Generation
+	return fsm.Header{Key: shard.Key(s.Lease.Group), ID: core.NewID[core.CommandID](), Epoch: s.Epoch},
+		&stageRequest{Lease: s.Lease.ID, Lifetime: s.Lifetime, Value: value, Items: s.Items}
+}
+
+// OpenLease is Stage for a result of NewLeaseKey. It returns core.ErrTooLarge if the group takes no more leases.
+func (c Client) OpenLease(ctx context.Context, call StageCall, value Lease) error {
+	header, request := call.encode(value)
+	request.MaxListCount = 1 << 18 // No shard can split a group.
+	_, err := openLeaseCommand.Call(ctx, c.router, header, request)
 	return err
 }
 
-// Stage writes items, and renews the lease. epoch is the lowest of their evidence, and core.ErrFenced means that it is
-// too old.
-func (c Client) Stage(
-	ctx context.Context, lease LeaseKey, lifetime time.Duration, epoch core.Epoch, items []StagedItem,
-) error {
-	request := &stageRequest{Lease: lease.ID, Lifetime: lifetime, Items: items}
-	_, err := stageCommand.Call(ctx, c.router, lease.newHeader(epoch), request)
+// Stage performs call.
+func (c Client) Stage(ctx context.Context, call StageCall) error {
+	header, request := call.encode(Lease{})
+	_, err := stageCommand.Call(ctx, c.router, header, request)
 	return err
 }
 
@@ -47,22 +80,10 @@ func (c Client) CloseLease(ctx context.Context, lease LeaseKey) error {
 	return err
 }
 
-// FindHolds returns the epoch of the evidence for each of subtrees that the lease holds.
-func (c Client) FindHolds(
-	ctx context.Context, lease LeaseKey, subtrees []core.Fingerprint,
-) (map[core.Fingerprint]core.Epoch, error) {
-	request := &holdRequest{Lease: lease.ID, Subtrees: subtrees}
-	response, err := holdQuery.Call(ctx, c.router, fsm.Header{Key: shard.Key(lease.Group)}, request)
-	if err != nil {
-		return nil, err
-	}
-	epochs := map[core.Fingerprint]core.Epoch{}
-	for index, isHeld := range response.IsHeld {
-		if isHeld {
-			epochs[subtrees[index]] = response.Epoch
-		}
-	}
-	return epochs, nil
+// FindHolds returns the lease, and the state of each of targets.
+func (c Client) FindHolds(ctx context.Context, lease LeaseKey, targets []Target) (Holds, error) {
+	request := &holdRequest{Lease: lease.ID, Targets: targets}
+	return holdQuery.Call(ctx, c.router, fsm.Header{Key: shard.Key(lease.Group)}, request)
 }
 
 // ListRefsCall reads the child list Request of the group Key. Its answer is no evidence.

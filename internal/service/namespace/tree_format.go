@@ -9,11 +9,11 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// This file declares what the package stores or sends for trees. See journal/tree-reclamation.md.
+// This file declares what the package stores or sends for trees. See docs/internals/trees.md.
 
 //go:generate go tool msgp -file tree_format.go -o tree_gen.go -io=false -tests=false -unexported
 //msgp:vartuple Target Lease Hold ChildList OwnRef Loan TreeAcquisition TreeRelease StagedItem
-//msgp:vartuple leaseRequest stageRequest closeLeaseRequest holdRequest holdResponse UsedRef ListRefs refState
+//msgp:vartuple stageRequest closeLeaseRequest holdRequest Holds HoldState UsedRef ListRefs refState listCount
 
 // The key of every table is the hidden path of a group, except that the outboxes also have the paths of trees.
 const (
@@ -30,15 +30,17 @@ const (
 	// treeAcquisitionTable and treeReleaseTable hold the rows of TreeAcquisitions and TreeReleases.
 	treeAcquisitionTable = 25 | fsm.WithID
 	treeReleaseTable     = 26 | fsm.WithID
+	// listCountTable holds the number of a group's rows in listTable, as a listCount, unless that is zero.
+	listCountTable fsm.Table = 27
 )
 
 var (
-	openLeaseCommand  = fsm.NewCommand[leaseRequest, codec.Empty](shard.Namespace, 100).RequireVersion(core.Version5)
-	stageCommand      = fsm.NewCommand[stageRequest, core.Epoch](shard.Namespace, 101).RequireVersion(core.Version5)
+	openLeaseCommand  = fsm.NewCommand[stageRequest, codec.Empty](shard.Namespace, 100).RequireVersion(core.Version5)
+	stageCommand      = fsm.NewCommand[stageRequest, codec.Empty](shard.Namespace, 101).RequireVersion(core.Version5)
 	closeLeaseCommand = fsm.NewCommand[closeLeaseRequest, codec.Empty](shard.Namespace, 102).
 				RequireVersion(core.Version5)
 	dropListCommand = fsm.NewCommand[core.RefID, codec.Empty](shard.Namespace, 103).RequireVersion(core.Version5)
-	holdQuery       = fsm.NewQuery[holdRequest, holdResponse](shard.Namespace, 104).RequireVersion(core.Version5)
+	holdQuery       = fsm.NewQuery[holdRequest, Holds](shard.Namespace, 104).RequireVersion(core.Version5)
 	listRefsQuery   = fsm.NewQuery[core.RefID, ListRefs](shard.Namespace, 105).RequireVersion(core.Version5)
 	treeRefQuery    = fsm.NewQuery[core.RefID, refState](shard.Namespace, 106).RequireVersion(core.Version5)
 
@@ -52,18 +54,50 @@ var (
 type Target struct {
 	Fingerprint core.Fingerprint
 	IsSubtree   bool
+	// Size is zero for a subtree. A forced recovery needs it to restore the entry of a content.
+	Size int64
 }
 
 // Lease is a save or a read of a tree in progress.
 type Lease struct {
 	// Expires is zero once the lease has ended, while holds remain.
 	Expires core.Timestamp
+	Owner   string
+	// Path is the target of a save, and empty for a read.
+	Path core.Path
+	// Base, if not nil, is the link of a tree that the lease has held from its start.
+	Base *core.File
+	// Generation is that of the core.TreeMark of a save, which ends with it. It is zero for a read.
+	Generation uint64
+	// Epoch is the logged epoch of the start.
+	Epoch core.Epoch
+	// FileSize sums the held files, and LeafSize the StagedItem.LeafSize of the held nodes.
+	FileSize, LeafSize int64
 }
 
 // Hold keeps Target until its lease ends.
 type Hold struct {
 	Target Target
-	Mark   uint64
+	Mark   core.TreeMark
+	// IsConfirmed means that hosts have sealed or confirmed all content of Target during the lease.
+	IsConfirmed bool
+}
+
+// HoldState is what a lease has for one Target.
+type HoldState struct {
+	IsHeld, HasList, IsConfirmed bool
+	Mark                         core.TreeMark
+}
+
+// Holds is a lease, and the state of some targets. Epoch is that of the evidence for them and for the base.
+type Holds struct {
+	Lease  Lease
+	States []HoldState
+	Epoch  core.Epoch
+}
+
+type listCount struct {
+	Value int64
 }
 
 // ChildList has the refs of one node.
@@ -98,7 +132,7 @@ type TreeAcquisition struct {
 	Epoch core.Epoch
 	// List, if nonzero, is registered with the ref. The index must have acknowledged the list's own refs first.
 	List core.RefID
-	Mark uint64
+	Mark core.TreeMark
 }
 
 // TreeRelease is what the index must learn of a removed ref. Epoch is at least that of every read of its row.
@@ -109,8 +143,9 @@ type TreeRelease struct {
 
 // StagedItem is a hold, and for a new node its child list.
 type StagedItem struct {
-	Target Target
-	Mark   uint64
+	Hold Hold
+	// LeafSize is the total size of a leaf with a List, and otherwise zero.
+	LeafSize int64
 	// List is zero, or the result of NewListID.
 	List core.RefID
 	// Children are distinct, and include the node's own bytes.
@@ -132,20 +167,9 @@ type ListRefs struct {
 	IsQueued bool
 }
 
-type leaseRequest struct {
-	Lease    uint64
-	Lifetime time.Duration
-}
-
 type holdRequest struct {
-	Lease    uint64
-	Subtrees []core.Fingerprint
-}
-
-type holdResponse struct {
-	IsHeld []bool
-	// Epoch is that of the evidence that the holds are.
-	Epoch core.Epoch
+	Lease   uint64
+	Targets []Target
 }
 
 type refState struct {
@@ -157,7 +181,11 @@ type refState struct {
 type stageRequest struct {
 	Lease    uint64
 	Lifetime time.Duration
-	Items    []StagedItem
+	// Value is the new lease of openLeaseCommand. stageCommand sets only its Generation.
+	Value Lease
+	Items []StagedItem
+	// MaxListCount refuses openLeaseCommand in a group with that many lists.
+	MaxListCount int64
 }
 
 type closeLeaseRequest struct {

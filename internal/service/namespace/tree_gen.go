@@ -188,17 +188,23 @@ func (z *ChildList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Hold) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Target.Fingerprint.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Target", "Fingerprint")
 		return
 	}
 	o = msgp.AppendBool(o, z.Target.IsSubtree)
-	o = msgp.AppendUint64(o, z.Mark)
+	o = msgp.AppendInt64(o, z.Target.Size)
+	o, err = z.Mark.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Mark")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsConfirmed)
 	return
 }
 
@@ -234,6 +240,14 @@ func (z *Hold) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
+			z.Target.Size, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "Size")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
 			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -245,7 +259,90 @@ func (z *Hold) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Mark, bts, err = msgp.ReadUint64Bytes(bts)
+		bts, err = z.Mark.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsConfirmed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsConfirmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Hold) Msgsize() (s int) {
+	s = 1 + 1 + z.Target.Fingerprint.Msgsize() + msgp.BoolSize + msgp.Int64Size + z.Mark.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *HoldState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendBool(o, z.IsHeld)
+	o = msgp.AppendBool(o, z.HasList)
+	o = msgp.AppendBool(o, z.IsConfirmed)
+	o, err = z.Mark.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Mark")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HoldState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.IsHeld, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsHeld")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasList, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasList")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsConfirmed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsConfirmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Mark.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Mark")
 			return
@@ -266,21 +363,138 @@ func (z *Hold) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Hold) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.Fingerprint.Msgsize() + msgp.BoolSize + msgp.Uint64Size
+func (z *HoldState) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Mark.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Holds) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Lease.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lease")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
+	for za0001 := range z.States {
+		o, err = z.States[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "States", za0001)
+			return
+		}
+	}
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Holds) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Lease.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lease")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "States")
+			return
+		}
+		if cap(z.States) >= int(zb0002) {
+			z.States = (z.States)[:zb0002]
+		} else {
+			z.States = make([]HoldState, zb0002)
+		}
+		for za0001 := range z.States {
+			bts, err = z.States[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "States", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Holds) Msgsize() (s int) {
+	s = 1 + z.Lease.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.States {
+		s += z.States[za0001].Msgsize()
+	}
+	s += z.Epoch.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Expires.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Expires")
 		return
 	}
+	o = msgp.AppendString(o, z.Owner)
+	o, err = z.Path.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Path")
+		return
+	}
+	if z.Base == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Base.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Base")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Generation)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o = msgp.AppendInt64(o, z.FileSize)
+	o = msgp.AppendInt64(o, z.LeafSize)
 	return
 }
 
@@ -301,6 +515,73 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Owner, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Owner")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Path.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Path")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Base = nil
+		} else {
+			if z.Base == nil {
+				z.Base = new(core.File)
+			}
+			bts, err = z.Base.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Base")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FileSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FileSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LeafSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeafSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -315,7 +596,13 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lease) Msgsize() (s int) {
-	s = 1 + z.Expires.Msgsize()
+	s = 1 + z.Expires.Msgsize() + msgp.StringPrefixSize + len(z.Owner) + z.Path.Msgsize()
+	if z.Base == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Base.Msgsize()
+	}
+	s += msgp.Uint64Size + z.Epoch.Msgsize() + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -491,14 +778,15 @@ func (z *OwnRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Target.Fingerprint.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Target", "Fingerprint")
 		return
 	}
 	o = msgp.AppendBool(o, z.Target.IsSubtree)
+	o = msgp.AppendInt64(o, z.Target.Size)
 	o = msgp.AppendInt64(o, z.UseCount)
 	return
 }
@@ -530,6 +818,14 @@ func (z *OwnRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Target.IsSubtree, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Target", "IsSubtree")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Target.Size, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "Size")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -568,7 +864,7 @@ func (z *OwnRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OwnRef) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.Fingerprint.Msgsize() + msgp.BoolSize + msgp.Int64Size
+	s = 1 + 1 + z.Target.Fingerprint.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -577,15 +873,12 @@ func (z *StagedItem) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Target.Fingerprint.MarshalMsg(o)
+	o, err = z.Hold.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Target", "Fingerprint")
+		err = msgp.WrapError(err, "Hold")
 		return
 	}
-	o = msgp.AppendBool(o, z.Target.IsSubtree)
-	o = msgp.AppendUint64(o, z.Mark)
+	o = msgp.AppendInt64(o, z.LeafSize)
 	o, err = z.List.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "List")
@@ -593,14 +886,15 @@ func (z *StagedItem) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Children)))
 	for za0001 := range z.Children {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Children[za0001].Fingerprint.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Children", za0001, "Fingerprint")
 			return
 		}
 		o = msgp.AppendBool(o, z.Children[za0001].IsSubtree)
+		o = msgp.AppendInt64(o, z.Children[za0001].Size)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ReplacedNodes)))
 	for za0002 := range z.ReplacedNodes {
@@ -622,43 +916,17 @@ func (z *StagedItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Hold.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Target")
+			err = msgp.WrapError(err, "Hold")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Target.Fingerprint.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Target", "Fingerprint")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Target.IsSubtree, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Target", "IsSubtree")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Mark, bts, err = msgp.ReadUint64Bytes(bts)
+		z.LeafSize, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Mark")
+			err = msgp.WrapError(err, "LeafSize")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -672,31 +940,31 @@ func (z *StagedItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Children")
 			return
 		}
-		if cap(z.Children) >= int(zb0003) {
-			z.Children = (z.Children)[:zb0003]
+		if cap(z.Children) >= int(zb0002) {
+			z.Children = (z.Children)[:zb0002]
 		} else {
-			z.Children = make([]Target, zb0003)
+			z.Children = make([]Target, zb0002)
 		}
 		for za0001 := range z.Children {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Children", za0001)
 				return
 			}
-			for zb0004 > 0 {
+			for zb0003 > 0 {
 				bts, err = z.Children[za0001].Fingerprint.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Children", za0001, "Fingerprint")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				z.Children[za0001].IsSubtree, bts, err = msgp.ReadBoolBytes(bts)
@@ -704,10 +972,18 @@ func (z *StagedItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Children", za0001, "IsSubtree")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				z.Children[za0001].Size, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Children", za0001, "Size")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -719,16 +995,16 @@ func (z *StagedItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ReplacedNodes")
 			return
 		}
-		if cap(z.ReplacedNodes) >= int(zb0005) {
-			z.ReplacedNodes = (z.ReplacedNodes)[:zb0005]
+		if cap(z.ReplacedNodes) >= int(zb0004) {
+			z.ReplacedNodes = (z.ReplacedNodes)[:zb0004]
 		} else {
-			z.ReplacedNodes = make([]core.Fingerprint, zb0005)
+			z.ReplacedNodes = make([]core.Fingerprint, zb0004)
 		}
 		for za0002 := range z.ReplacedNodes {
 			bts, err = z.ReplacedNodes[za0002].UnmarshalMsg(bts)
@@ -754,9 +1030,9 @@ func (z *StagedItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StagedItem) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.Fingerprint.Msgsize() + msgp.BoolSize + msgp.Uint64Size + z.List.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Hold.Msgsize() + msgp.Int64Size + z.List.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Children {
-		s += 1 + z.Children[za0001].Fingerprint.Msgsize() + msgp.BoolSize
+		s += 1 + z.Children[za0001].Fingerprint.Msgsize() + msgp.BoolSize + msgp.Int64Size
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.ReplacedNodes {
@@ -768,14 +1044,15 @@ func (z *StagedItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Fingerprint.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fingerprint")
 		return
 	}
 	o = msgp.AppendBool(o, z.IsSubtree)
+	o = msgp.AppendInt64(o, z.Size)
 	return
 }
 
@@ -804,6 +1081,14 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -818,7 +1103,7 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Target) Msgsize() (s int) {
-	s = 1 + z.Fingerprint.Msgsize() + msgp.BoolSize
+	s = 1 + z.Fingerprint.Msgsize() + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -827,14 +1112,15 @@ func (z *TreeAcquisition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Target.Fingerprint.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Target", "Fingerprint")
 		return
 	}
 	o = msgp.AppendBool(o, z.Target.IsSubtree)
+	o = msgp.AppendInt64(o, z.Target.Size)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -845,7 +1131,11 @@ func (z *TreeAcquisition) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "List")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Mark)
+	o, err = z.Mark.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Mark")
+		return
+	}
 	return
 }
 
@@ -881,6 +1171,14 @@ func (z *TreeAcquisition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
+			z.Target.Size, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "Size")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
 			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -908,7 +1206,7 @@ func (z *TreeAcquisition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Mark, bts, err = msgp.ReadUint64Bytes(bts)
+		bts, err = z.Mark.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Mark")
 			return
@@ -930,7 +1228,7 @@ func (z *TreeAcquisition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TreeAcquisition) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.Fingerprint.Msgsize() + msgp.BoolSize + z.Epoch.Msgsize() + z.List.Msgsize() + msgp.Uint64Size
+	s = 1 + 1 + z.Target.Fingerprint.Msgsize() + msgp.BoolSize + msgp.Int64Size + z.Epoch.Msgsize() + z.List.Msgsize() + z.Mark.Msgsize()
 	return
 }
 
@@ -939,14 +1237,15 @@ func (z *TreeRelease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Target.Fingerprint.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Target", "Fingerprint")
 		return
 	}
 	o = msgp.AppendBool(o, z.Target.IsSubtree)
+	o = msgp.AppendInt64(o, z.Target.Size)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -987,6 +1286,14 @@ func (z *TreeRelease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
+			z.Target.Size, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "Size")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
 			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -1020,7 +1327,7 @@ func (z *TreeRelease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TreeRelease) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.Fingerprint.Msgsize() + msgp.BoolSize + z.Epoch.Msgsize()
+	s = 1 + 1 + z.Target.Fingerprint.Msgsize() + msgp.BoolSize + msgp.Int64Size + z.Epoch.Msgsize()
 	return
 }
 
@@ -1034,14 +1341,15 @@ func (z *UsedRef) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ID")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Target.Fingerprint.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Target", "Fingerprint")
 		return
 	}
 	o = msgp.AppendBool(o, z.Target.IsSubtree)
+	o = msgp.AppendInt64(o, z.Target.Size)
 	return
 }
 
@@ -1085,6 +1393,14 @@ func (z *UsedRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
+			z.Target.Size, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "Size")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
 			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -1110,7 +1426,7 @@ func (z *UsedRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UsedRef) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + 1 + z.Target.Fingerprint.Msgsize() + msgp.BoolSize
+	s = 1 + z.ID.Msgsize() + 1 + z.Target.Fingerprint.Msgsize() + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -1177,13 +1493,17 @@ func (z *holdRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Lease)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Subtrees)))
-	for za0001 := range z.Subtrees {
-		o, err = z.Subtrees[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Targets)))
+	for za0001 := range z.Targets {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Targets[za0001].Fingerprint.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Subtrees", za0001)
+			err = msgp.WrapError(err, "Targets", za0001, "Fingerprint")
 			return
 		}
+		o = msgp.AppendBool(o, z.Targets[za0001].IsSubtree)
+		o = msgp.AppendInt64(o, z.Targets[za0001].Size)
 	}
 	return
 }
@@ -1208,19 +1528,53 @@ func (z *holdRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Subtrees")
+			err = msgp.WrapError(err, "Targets")
 			return
 		}
-		if cap(z.Subtrees) >= int(zb0002) {
-			z.Subtrees = (z.Subtrees)[:zb0002]
+		if cap(z.Targets) >= int(zb0002) {
+			z.Targets = (z.Targets)[:zb0002]
 		} else {
-			z.Subtrees = make([]core.Fingerprint, zb0002)
+			z.Targets = make([]Target, zb0002)
 		}
-		for za0001 := range z.Subtrees {
-			bts, err = z.Subtrees[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.Targets {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Subtrees", za0001)
+				err = msgp.WrapError(err, "Targets", za0001)
 				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Targets[za0001].Fingerprint.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Targets", za0001, "Fingerprint")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Targets[za0001].IsSubtree, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Targets", za0001, "IsSubtree")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Targets[za0001].Size, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Targets", za0001, "Size")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1241,31 +1595,23 @@ func (z *holdRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *holdRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Subtrees {
-		s += z.Subtrees[za0001].Msgsize()
+	for za0001 := range z.Targets {
+		s += 1 + z.Targets[za0001].Fingerprint.Msgsize() + msgp.BoolSize + msgp.Int64Size
 	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *holdResponse) MarshalMsg(b []byte) (o []byte, err error) {
+func (z listCount) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.IsHeld)))
-	for za0001 := range z.IsHeld {
-		o = msgp.AppendBool(o, z.IsHeld[za0001])
-	}
-	o, err = z.Epoch.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
-		return
-	}
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendInt64(o, z.Value)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *holdResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *listCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -1273,30 +1619,9 @@ func (z *holdResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.Value, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsHeld")
-			return
-		}
-		if cap(z.IsHeld) >= int(zb0002) {
-			z.IsHeld = (z.IsHeld)[:zb0002]
-		} else {
-			z.IsHeld = make([]bool, zb0002)
-		}
-		for za0001 := range z.IsHeld {
-			z.IsHeld[za0001], bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsHeld", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Epoch.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
+			err = msgp.WrapError(err, "Value")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1315,61 +1640,8 @@ func (z *holdResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *holdResponse) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.IsHeld) * (msgp.BoolSize)) + z.Epoch.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z leaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Lease)
-	o = msgp.AppendDuration(o, z.Lifetime)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *leaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Lease, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lease")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Lifetime, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lifetime")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z leaseRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.DurationSize
+func (z listCount) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size
 	return
 }
 
@@ -1420,10 +1692,15 @@ func (z refState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *stageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Lease)
 	o = msgp.AppendDuration(o, z.Lifetime)
+	o, err = z.Value.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Items)))
 	for za0001 := range z.Items {
 		o, err = z.Items[za0001].MarshalMsg(o)
@@ -1432,6 +1709,7 @@ func (z *stageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.MaxListCount)
 	return
 }
 
@@ -1460,6 +1738,14 @@ func (z *stageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Value.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -1481,6 +1767,14 @@ func (z *stageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MaxListCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxListCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1495,9 +1789,10 @@ func (z *stageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *stageRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.DurationSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.DurationSize + z.Value.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }

@@ -22,11 +22,16 @@ import (
 const maxClosedHoldCount = 4096
 
 // handleTrees registers the operations on groups.
-func handleTrees(machine *fsm.Machine) {
+func (c MachineConfig) handleTrees(machine *fsm.Machine) {
 	machine.RetainedTables = append(machine.RetainedTables, holdTable, listTable)
+	machine.RowTypes[leaseTable], machine.RowTypes[listTable] = &Lease{}, &ChildList{}
+	isFenced := func(request *stageRequest) bool { return c.hasEnded(request.Value.Generation) }
 	openLeaseCommand.Handle(machine, applyOpenLease)
+	openLeaseCommand.WaitForOutbox(machine)
+	openLeaseCommand.FenceAfterRecovery(machine, isFenced)
 	stageCommand.Handle(machine, applyStage)
 	stageCommand.WaitForOutbox(machine)
+	stageCommand.FenceAfterRecovery(machine, isFenced)
 	closeLeaseCommand.Handle(machine, applyCloseLease)
 	dropListCommand.Handle(machine, applyDropList)
 	dropListCommand.WaitForOutbox(machine)
@@ -35,36 +40,52 @@ func handleTrees(machine *fsm.Machine) {
 	treeRefQuery.Handle(machine, serveTreeRef)
 }
 
-// applyOpenLease needs a command ID, since a repetition after the end of the lease would let it reuse the IDs of its refs.
-func applyOpenLease(tx *fsm.Transaction, group shard.Key, request *leaseRequest) (codec.Empty, error) {
-	setLease(tx, group, request.Lease, tx.Time().Add(request.Lifetime))
-	return codec.Empty{}, nil
+// hasEnded reports whether a forced recovery may have voided the evidence of a command. A zero generation never ends.
+func (c MachineConfig) hasEnded(generation uint64) bool {
+	return generation != 0 && generation != c.GetTreeGeneration()
 }
 
-// applyStage returns the epoch of the evidence that its holds are. The command's own is the lowest of the evidence for
-// the children of its lists, and for its other holds.
-func applyStage(tx *fsm.Transaction, group shard.Key, request *stageRequest) (core.Epoch, error) {
-	if err := checkLease(&tx.Reader, group, request.Lease); err != nil {
-		return 0, err
+// applyOpenLease needs a command ID, since a repetition after the end of the lease would let it reuse the IDs of its refs.
+func applyOpenLease(tx *fsm.Transaction, group shard.Key, request *stageRequest) (codec.Empty, error) {
+	if count := countLists(&tx.Reader, group); count > 0 && count >= request.MaxListCount {
+		return codec.Empty{}, fmt.Errorf("%w: group %q has %d child lists", core.ErrTooLarge, group, count)
 	}
+	request.Value.Epoch = tx.LoggedEpoch()
+	return codec.Empty{}, insertHolds(tx, group, request, request.Value)
+}
+
+// applyStage carries the lowest epoch of the evidence for the children of its lists, and for its other holds.
+func applyStage(tx *fsm.Transaction, group shard.Key, request *stageRequest) (codec.Empty, error) {
+	lease, err := getOpenLease(&tx.Reader, group, request.Lease)
+	if err != nil {
+		return codec.Empty{}, err
+	}
+	return codec.Empty{}, insertHolds(tx, group, request, lease)
+}
+
+// insertHolds skips the items that the lease has already, and writes lease with a new expiry.
+func insertHolds(tx *fsm.Transaction, group shard.Key, request *stageRequest, lease Lease) error {
 	if err := checkStagedItems(&tx.Reader, group, request); err != nil {
-		return 0, err
+		return err
 	}
-	setLease(tx, group, request.Lease, tx.Time().Add(request.Lifetime))
 	for index := range request.Items {
 		item := &request.Items[index]
 		row := makeHoldRow(group, request.Lease, item)
 		if tx.Has(row) {
 			continue
 		}
-		tx.Insert(row, &Hold{Target: item.Target, Mark: item.Mark})
+		tx.Insert(row, &item.Hold)
 		if item.List != (core.RefID{}) {
 			insertList(tx, group, row.ID, item)
 		}
-		acquisition := &TreeAcquisition{Target: item.Target, Epoch: tx.Epoch(), List: item.List, Mark: item.Mark}
+		lease.FileSize += item.Hold.Target.Size
+		lease.LeafSize += item.LeafSize
+		acquisition := &TreeAcquisition{Target: item.Hold.Target, Epoch: tx.Epoch(), List: item.List, Mark: item.Hold.Mark}
 		queueTreeAcquisition(tx, group, row.ID, acquisition)
 	}
-	return tx.LoggedEpoch(), nil
+	lease.Expires = tx.Time().Add(request.Lifetime)
+	setLease(tx, group, request.Lease, lease)
+	return nil
 }
 
 // checkStagedItems refuses two targets with one hold ID. Its hash has only 64 bits, so a client can construct them.
@@ -74,15 +95,15 @@ func checkStagedItems(reader *fsm.Reader, group shard.Key, request *stageRequest
 		item := &request.Items[index]
 		if len(item.Children) > maxChildCount {
 			return fmt.Errorf("%w: node %s has %d children, over %d",
-				core.ErrTooLarge, item.Target.Fingerprint, len(item.Children), maxChildCount)
+				core.ErrTooLarge, item.Hold.Target.Fingerprint, len(item.Children), maxChildCount)
 		}
 		row := makeHoldRow(group, request.Lease, item)
 		earlier, isRepeated := targets[row]
 		hold := Hold{Target: earlier}
-		if (isRepeated || reader.Get(row, &hold)) && hold.Target != item.Target {
-			return fmt.Errorf("%w: %s has the hold ID of %s", core.ErrInvalid, item.Target.Fingerprint, hold.Target.Fingerprint)
+		if (isRepeated || reader.Get(row, &hold)) && hold.Target != item.Hold.Target {
+			return fmt.Errorf("%w: %s has the hold ID of %s", core.ErrInvalid, item.Hold.Target.Fingerprint, hold.Target.Fingerprint)
 		}
-		targets[row] = item.Target
+		targets[row] = item.Hold.Target
 	}
 	return nil
 }
@@ -102,7 +123,7 @@ func applyCloseLease(tx *fsm.Transaction, group shard.Key, request *closeLeaseRe
 		tx.Delete(makeLeaseRow(group, request.Lease))
 		tx.Delete(makeLeaseExpiryRow(group, request.Lease, lease))
 	} else {
-		setLease(tx, group, request.Lease, 0)
+		setLease(tx, group, request.Lease, Lease{})
 	}
 	return codec.Empty{}, nil
 }
@@ -125,27 +146,35 @@ func expireLeases(ctx context.Context, leader *multiraft.Leader) {
 	}.Run(ctx, leader)
 }
 
-// serveHolds reads the lease last, so a missing hold of an open lease was never written.
-func serveHolds(_ context.Context, reader *fsm.Reader, group shard.Key, request *holdRequest) (holdResponse, error) {
-	response := holdResponse{Epoch: reader.LoggedEpoch()}
-	for _, fingerprint := range request.Subtrees {
-		target := Target{Fingerprint: fingerprint, IsSubtree: true}
-		isHeldBy := func(list core.RefID) bool {
+// serveHolds reads the lease last too, so the holds were not released meanwhile.
+func serveHolds(_ context.Context, reader *fsm.Reader, group shard.Key, request *holdRequest) (_ Holds, err error) {
+	response := Holds{Epoch: reader.LoggedEpoch(), States: make([]HoldState, len(request.Targets))}
+	lease, _ := getLease(reader, group, request.Lease)
+	for index, target := range request.Targets {
+		state := &response.States[index]
+		findHold := func(list core.RefID) bool {
 			var hold Hold
-			row := makeHoldRow(group, request.Lease, &StagedItem{Target: target, List: list})
-			return reader.Get(row, &hold) && hold.Target == target
+			row := makeHoldRow(group, request.Lease, &StagedItem{Hold: Hold{Target: target}, List: list})
+			if !reader.Get(row, &hold) || hold.Target != target {
+				return false
+			}
+			state.Mark, state.IsConfirmed = max(state.Mark, hold.Mark), state.IsConfirmed || hold.IsConfirmed
+			return true
 		}
 		anyList := core.RefID{1}
-		response.IsHeld = append(response.IsHeld, isHeldBy(core.RefID{}) || isHeldBy(anyList))
+		state.HasList = target.IsSubtree && findHold(anyList)
+		state.IsHeld = (target.IsSubtree || lease.FileSize > 0) && findHold(core.RefID{}) || state.HasList
 	}
-	return response, checkLease(reader, group, request.Lease)
+	response.Lease, err = getOpenLease(reader, group, request.Lease)
+	return response, err
 }
 
-func checkLease(reader *fsm.Reader, group shard.Key, leaseID uint64) error {
-	if lease, _ := getLease(reader, group, leaseID); lease.Expires == 0 {
-		return fmt.Errorf("%w: lease %016x has ended", core.ErrNotFound, leaseID)
+func getOpenLease(reader *fsm.Reader, group shard.Key, leaseID uint64) (Lease, error) {
+	lease, _ := getLease(reader, group, leaseID)
+	if lease.Expires == 0 {
+		return lease, fmt.Errorf("%w: lease %016x has ended", core.ErrNotFound, leaseID)
 	}
-	return nil
+	return lease, nil
 }
 
 // listHolds returns up to maxClosedHoldCount holds of a lease.
@@ -168,11 +197,10 @@ func getLease(reader *fsm.Reader, group shard.Key, leaseID uint64) (lease Lease,
 	return lease, exists
 }
 
-func setLease(tx *fsm.Transaction, group shard.Key, leaseID uint64, expires core.Timestamp) {
+func setLease(tx *fsm.Transaction, group shard.Key, leaseID uint64, lease Lease) {
 	if previous, exists := getLease(&tx.Reader, group, leaseID); exists {
 		tx.Delete(makeLeaseExpiryRow(group, leaseID, previous))
 	}
-	lease := Lease{Expires: expires}
 	tx.Set(makeLeaseRow(group, leaseID), &lease)
 	tx.Set(makeLeaseExpiryRow(group, leaseID, lease), &codec.Empty{})
 }
@@ -196,10 +224,10 @@ func makeHoldRow(group shard.Key, leaseID uint64, item *StagedItem) fsm.Row {
 	switch {
 	case item.List != core.RefID{}:
 		kind = listHold
-	case item.Target.IsSubtree:
+	case item.Hold.Target.IsSubtree:
 		kind = subtreeHold
 	}
-	row, digest := makeLeaseRow(group, leaseID), sha256.Sum256(append([]byte{kind}, item.Target.Fingerprint[:]...))
+	row, digest := makeLeaseRow(group, leaseID), sha256.Sum256(append([]byte{kind}, item.Hold.Target.Fingerprint[:]...))
 	row.Table = holdTable
 	copy(row.ID[8:], digest[:])
 	return row

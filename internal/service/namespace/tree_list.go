@@ -50,7 +50,7 @@ func parseRefID(id core.RefID) (list core.RefID, position int) {
 
 // insertList writes the list of item. It borrows the refs that it can, and owns the others.
 func insertList(tx *fsm.Transaction, group shard.Key, hold core.RefID, item *StagedItem) {
-	list := &ChildList{Node: item.Target.Fingerprint, Hold: hold, Epoch: tx.Epoch()}
+	list := &ChildList{Node: item.Hold.Target.Fingerprint, Hold: hold, Epoch: tx.Epoch()}
 	isMissing := make(map[Target]bool, len(item.Children))
 	for _, child := range item.Children {
 		isMissing[child] = true
@@ -70,6 +70,7 @@ func insertList(tx *fsm.Transaction, group shard.Key, hold core.RefID, item *Sta
 		}
 	}
 	tx.Insert(makeListRow(group, item.List), list)
+	addListCount(tx, group, 1)
 	tx.Set(makeNewestListRow(group, list.Node), &item.List)
 }
 
@@ -177,8 +178,24 @@ func getList(reader *fsm.Reader, group shard.Key, id core.RefID) (list ChildList
 func setList(tx *fsm.Transaction, group shard.Key, id core.RefID, list *ChildList) {
 	if list.IsDropped && !slices.ContainsFunc(list.Refs, func(ref OwnRef) bool { return ref.UseCount > 0 }) {
 		tx.Delete(makeListRow(group, id))
+		addListCount(tx, group, -1)
 	} else {
 		tx.Set(makeListRow(group, id), list)
+	}
+}
+
+func countLists(reader *fsm.Reader, group shard.Key) int64 {
+	var count listCount
+	reader.Get(fsm.Row{Table: listCountTable, Key: group}, &count)
+	return count.Value
+}
+
+func addListCount(tx *fsm.Transaction, group shard.Key, delta int64) {
+	row, count := fsm.Row{Table: listCountTable, Key: group}, listCount{countLists(&tx.Reader, group) + delta}
+	if count.Value == 0 {
+		tx.Delete(row)
+	} else {
+		tx.Set(row, &count)
 	}
 }
 

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"context"
+	"encoding/hex"
 	"iter"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -14,7 +15,9 @@ import (
 const groupPrefix = core.HiddenPrefix + "tree/"
 
 // NewGroup returns the key of a new group.
-func NewGroup() core.Path { return groupPrefix + core.Path(core.NewID[core.RefID]().String()) }
+func NewGroup() core.Path { return formatGroup(core.NewID[core.RefID]()) }
+
+func formatGroup(id core.RefID) core.Path { return groupPrefix + core.Path(hex.EncodeToString(id[:])) }
 
 // IsGroup reports whether the refs of path belong to holds and child lists.
 func IsGroup(path core.Path) bool { return path.HasPrefix(groupPrefix) }

@@ -34,7 +34,7 @@ func TestTreeScripts(t *testing.T) {
 
 // newItem returns a node whose list has the ID name.
 func newItem(name string, files, replacedNodes []string) StagedItem {
-	item := StagedItem{Target: Target{Fingerprint: makeFingerprint(name), IsSubtree: true}}
+	item := StagedItem{Hold: Hold{Target: Target{Fingerprint: makeFingerprint(name), IsSubtree: true}}}
 	copy(item.List[:], name)
 	for _, file := range files {
 		item.Children = append(item.Children, Target{Fingerprint: makeFingerprint(file)})
@@ -52,11 +52,10 @@ func runTreeCommand(s *fsm.Standalone, command scripttest.Command) (output strin
 	item := newItem(command.GetString("ref"), command.GetStrings("files"), command.GetStrings("replaces"))
 	switch command.Name {
 	case "open":
-		_, err = openLeaseCommand.CallStandalone(s, header, &leaseRequest{Lease: lease, Lifetime: testLifetime})
+		_, err = openLeaseCommand.CallStandalone(s, header, &stageRequest{Lease: lease, Lifetime: testLifetime})
 	case "stage":
-		epoch, err := stageCommand.CallStandalone(s, header,
+		_, err = stageCommand.CallStandalone(s, header,
 			&stageRequest{Lease: lease, Lifetime: testLifetime, Items: []StagedItem{item}})
-		return fmt.Sprint("evidence-epoch=", epoch), err
 	case "close":
 		request := &closeLeaseRequest{Lease: lease, MaxExpires: core.Timestamp(command.GetNumber("max-expires"))}
 		_, err = closeLeaseCommand.CallStandalone(s, header, request)
@@ -158,7 +157,7 @@ func newGroup(t *testing.T) *fsm.Standalone {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	s := fsm.NewStandalone(db, newTreeMachine())
-	_, err = openLeaseCommand.CallStandalone(s, fsm.Header{Key: testGroup}, &leaseRequest{Lease: 1, Lifetime: testLifetime})
+	_, err = openLeaseCommand.CallStandalone(s, fsm.Header{Key: testGroup}, &stageRequest{Lease: 1, Lifetime: testLifetime})
 	require.NoError(t, err)
 	return s
 }
@@ -201,6 +200,7 @@ func TestVersionsKeepExactlyTheirFilesAndReleaseEachRefOnce(t *testing.T) {
 			dropVersion(0)
 		}
 		require.Empty(t, scanRecords[ChildList](t, s.NewReader(), listTable))
+		require.Empty(t, scanRecords[listCount](t, s.NewReader(), listCountTable))
 		require.Empty(t, scanRecords[core.RefID](t, s.NewReader(), newestListTable))
 		require.Len(t, scanRecords[TreeRelease](t, s.NewReader(), treeReleaseTable), ownedCount)
 	}
@@ -209,7 +209,8 @@ func TestVersionsKeepExactlyTheirFilesAndReleaseEachRefOnce(t *testing.T) {
 func TestLeaseWithManyHoldsClosesInSteps(t *testing.T) {
 	s, header, request := newGroup(t), fsm.Header{Key: testGroup}, &stageRequest{Lease: 1, Lifetime: testLifetime}
 	for index := range maxClosedHoldCount + 1 {
-		request.Items = append(request.Items, StagedItem{Target: Target{Fingerprint: makeFingerprint(strconv.Itoa(index))}})
+		hold := Hold{Target: Target{Fingerprint: makeFingerprint(strconv.Itoa(index))}}
+		request.Items = append(request.Items, StagedItem{Hold: hold})
 	}
 	_, err := stageCommand.CallStandalone(s, header, request)
 	require.NoError(t, err)
@@ -222,4 +223,17 @@ func TestLeaseWithManyHoldsClosesInSteps(t *testing.T) {
 		require.ErrorIs(t, err, core.ErrNotFound)
 	}
 	require.Len(t, scanRecords[TreeRelease](t, s.NewReader(), treeReleaseTable), len(request.Items))
+}
+
+func TestFullGroupTakesNoNewLease(t *testing.T) {
+	s, header := newGroup(t), fsm.Header{Key: testGroup}
+	request := &stageRequest{Lease: 1, Lifetime: testLifetime}
+	for position, expectedErr := range []error{nil, core.ErrTooLarge, core.ErrTooLarge} {
+		request.Items = []StagedItem{newItem(strconv.Itoa(position), []string{"x"}, nil)}
+		_, err := stageCommand.CallStandalone(s, header, request)
+		require.NoError(t, err, "an open lease continues")
+		_, err = openLeaseCommand.CallStandalone(s, header,
+			&stageRequest{Lease: uint64(2 + position), Lifetime: testLifetime, MaxListCount: 2})
+		require.ErrorIs(t, err, expectedErr)
+	}
 }

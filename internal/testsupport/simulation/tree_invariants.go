@@ -70,9 +70,9 @@ func listTreeContents(version *treeVersion) (fingerprints []core.Fingerprint) {
 }
 
 func listExpectedTargets(built *tree.Node) []namespace.Target {
-	targets := []namespace.Target{{Fingerprint: core.Fingerprint(built.Fingerprint)}}
+	targets := []namespace.Target{{Fingerprint: core.Fingerprint(built.Fingerprint), Size: built.NodeSize}}
 	for _, file := range built.ListContents() {
-		targets = append(targets, namespace.Target{Fingerprint: core.Fingerprint(file.Fingerprint)})
+		targets = append(targets, namespace.Target{Fingerprint: core.Fingerprint(file.Fingerprint), Size: file.Size})
 	}
 	for _, child := range built.Children {
 		targets = append(targets, namespace.Target{Fingerprint: core.Fingerprint(child.Fingerprint), IsSubtree: true})

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -19,6 +18,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/testsupport/history"
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/stall"
+	"github.com/wutong-build/dedupvol/internal/testsupport/treetest"
 )
 
 const (
@@ -98,8 +98,15 @@ func (s *simulation) buildTree(entries []tree.Entry) *treeVersion {
 	return version
 }
 
-func (s *simulation) openContent(fingerprint core.Fingerprint) (io.ReadCloser, error) {
-	return io.NopCloser(bytes.NewReader(s.allContents[fingerprint])), nil
+func (s *simulation) readContent(fingerprint tree.Fingerprint) []byte {
+	return s.allContents[core.Fingerprint(fingerprint)]
+}
+
+func (s *simulation) drawTreeSave(target volume.Target, basePath core.Path, nodes []*tree.Node) *treetest.Save {
+	return &treetest.Save{
+		Target: target, BasePath: basePath, Nodes: nodes, ReadFile: s.readContent,
+		MayLink: drawBool(0.7), StreamsFiles: drawBool(0.3), ChunkSize: choose(0, 0, 1, 3),
+	}
 }
 
 func (s *simulation) runTreeClients(ctx context.Context) {
@@ -149,17 +156,23 @@ func (s *simulation) runTreeOperation(path core.Path) {
 }
 
 func (s *simulation) putTree(ctx context.Context, path core.Path, version *treeVersion) error {
-	return s.putTreeWithBase(ctx, path, choose(path, path, choose(s.treePaths...)), version, s.openContent)
+	return s.putTreeWithBase(ctx, path, choose(path, path, choose(s.treePaths...)), version, func() {})
 }
 
+// putTreeWithBase calls pause before each upload.
 func (s *simulation) putTreeWithBase(
-	ctx context.Context, path, basePath core.Path, version *treeVersion, openFile trees.FileOpener,
+	ctx context.Context, path, basePath core.Path, version *treeVersion, pause func(),
 ) error {
 	request, target := s.drawWrite(history.Put, path, core.Fingerprint(version.getRoot().Fingerprint))
 	finish, coordinator := s.recorder.BeginOperation(request), choose(s.instances...)
 	err := coordinator.callNodeWithTimeout(ctx, treeTimeout, func(ctx context.Context, n *node.Node) error {
 		start := time.Now()
-		file, err := n.Trees.Save(ctx, target, basePath, version.nodes, openFile)
+		save := s.drawTreeSave(target, basePath, version.nodes)
+		save.ReadFile = func(fingerprint tree.Fingerprint) []byte {
+			pause()
+			return s.readContent(fingerprint)
+		}
+		file, err := save.Run(ctx, n.Trees)
 		s.checkTreeWrite(file, start, err)
 		return err
 	})
@@ -174,11 +187,13 @@ func (s *simulation) copyTree(source, path core.Path, pause func()) {
 	err := coordinator.callNodeWithTimeout(context.Background(), treeTimeout, func(ctx context.Context, n *node.Node) error {
 		request, finish := s.beginCopy(path)
 		start := time.Now()
-		file, err := n.Trees.Copy(ctx, source, func(read core.File) (volume.Target, error) {
+		result, err := n.Volume.Copy(ctx, source, func(read core.File) (volume.Target, error) {
 			pause()
-			return request.ChooseTarget(read)
+			target, err := request.ChooseTarget(read)
+			target.AcceptsTree = true
+			return target, err
 		})
-		s.checkTreeWrite(file, start, err)
+		s.checkTreeWrite(result.File, start, err)
 		finish(err)
 		return err
 	})
@@ -206,11 +221,9 @@ func (s *simulation) checkTreeWrite(file core.File, start time.Time, err error) 
 // abandonTree stages some nodes, and leaves the lease to expire.
 func (s *simulation) abandonTree(basePath core.Path, version *treeVersion) {
 	_ = choose(s.instances...).sendRequest(func(ctx context.Context, n *node.Node) error {
-		lease, err := n.Trees.OpenLease(ctx, basePath)
-		if err != nil {
-			return err
-		}
-		return lease.Stage(ctx, version.nodes[:1+rand.IntN(len(version.nodes))], s.openContent)
+		nodes := version.nodes[:1+rand.IntN(len(version.nodes))]
+		_, err := s.drawTreeSave(volume.Target{Path: basePath}, basePath, nodes).StageChanges(ctx, n.Trees)
+		return err
 	})
 }
 
@@ -221,14 +234,14 @@ func (s *simulation) readTree(path core.Path, pause func()) error {
 	coordinator := choose(s.instances...)
 	var file core.File
 	err := coordinator.callNodeWithTimeout(context.Background(), treeTimeout, func(ctx context.Context, n *node.Node) error {
-		lease, err := n.Trees.OpenTree(ctx, path)
+		lease, err := n.Trees.OpenTree(ctx, treetest.Owner, path)
 		if err != nil {
 			return err
 		}
 		defer lease.Close(ctx) // After a failure the lease expires.
-		file = lease.Base
+		file = lease.Base.File
 		pause()
-		if err = s.readMembers(ctx, lease); errors.Is(err, core.ErrCorrupt) || errors.Is(err, core.ErrNotFound) {
+		if err = s.readMembers(ctx, lease.Base); errors.Is(err, core.ErrCorrupt) || errors.Is(err, core.ErrNotFound) {
 			s.reportLoss("a read found a tree lost: path %s, write %s: %v", path, toValue(file), err)
 		}
 		return err
@@ -240,31 +253,33 @@ func (s *simulation) readTree(path core.Path, pause func()) error {
 	return err
 }
 
-func (s *simulation) readMembers(ctx context.Context, lease *trees.Lease) error {
-	reader, err := lease.NewBaseReader(ctx)
+func (s *simulation) readMembers(ctx context.Context, version *trees.Version) error {
+	reader, err := version.NewReader(ctx)
 	if err != nil {
 		return err
 	}
 	var entries []tree.Entry
+	var files []tree.Content
 	for member, err := range reader.Walk(ctx, "") {
 		if err != nil {
 			return err
 		}
-		if entries = append(entries, member.Entry); member.Type != tree.File {
-			continue
+		if entries = append(entries, member.Entry); member.Type == tree.File {
+			files = append(files, tree.Content{Fingerprint: member.Fingerprint, Size: member.Size})
 		}
-		opened, err := lease.OpenFile(ctx, member.Path)
+	}
+	for position, outcome := range version.ReadContents(ctx, files, false) {
+		data, err := outcome.Data, outcome.Err
+		if err == nil && outcome.Body != nil {
+			data, err = io.ReadAll(outcome.Body)
+		}
+		s.checkBytes(core.File{Path: version.File.Path, Fingerprint: core.Fingerprint(files[position].Fingerprint)}, 0, data, err)
 		if err != nil {
 			return err
 		}
-		data, err := io.ReadAll(opened)
-		s.checkBytes(core.File{Path: lease.Base.Path, Fingerprint: core.Fingerprint(member.Fingerprint)}, 0, data, err)
-		if err = errors.Join(err, opened.Close()); err != nil {
-			return err
-		}
 	}
-	if !slices.Equal(entries, s.treesByRoot[lease.Base.Fingerprint].entries) {
-		s.reportViolation("a read returned the wrong entries of a tree: path %s", lease.Base.Path)
+	if !slices.Equal(entries, s.treesByRoot[version.File.Fingerprint].entries) {
+		s.reportViolation("a read returned the wrong entries of a tree: path %s", version.File.Path)
 	}
 	recordMark("tree read")
 	return nil
@@ -298,11 +313,7 @@ func (s *simulation) reclaimDuringTreeRequests(path core.Path) {
 	// An upload stalls after the save has gathered the evidence for all else, and no base keeps that.
 	uploadSlowly := func() {
 		version, pauseUpload := s.buildTree(s.changeFiles(base.entries, 1)), choose(pause, sync.OnceFunc(pauseBriefly))
-		_ = s.putTreeWithBase(context.Background(), choose(s.treePaths...), treePrefix+"absent", version,
-			func(fingerprint core.Fingerprint) (io.ReadCloser, error) {
-				pauseUpload()
-				return s.openContent(fingerprint)
-			})
+		_ = s.putTreeWithBase(context.Background(), choose(s.treePaths...), treePrefix+"absent", version, pauseUpload)
 	}
 	running.Go(uploadSlowly)
 	time.Sleep(drawDuration(10*time.Millisecond, 300*time.Millisecond))
