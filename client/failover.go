@@ -18,6 +18,8 @@ import (
 const (
 	maxPendingAttempts   = 3
 	maxImmediateAttempts = 4
+	// maxRefusalDoublings bounds the growth of Retry-After, without which retries would take an overloaded cluster's capacity.
+	maxRefusalDoublings = 3
 	// minLeadingBytes exceeds the headers of a request, so an attempt that has sent as much is uploading.
 	minLeadingBytes = 32 << 10
 	// stallTimeout exceeds the 15 s in which a node fails a request that makes no progress.
@@ -40,6 +42,8 @@ type exchange struct {
 	lastTransfer time.Time
 	firstFailure time.Time
 	failureCount int
+	// refusalCount is the number of those failures that had the status 429.
+	refusalCount int
 	// supersededCount is the number of needless hedges.
 	supersededCount int
 	lastError       error
@@ -313,6 +317,9 @@ func (e *exchange) finishAttempt(a *attempt) (isFinal bool) {
 			return other.isPending && time.Since(other.lastProgress) < e.client.retryTimeout
 		}
 		e.failureCount++
+		if a.response != nil && a.response.StatusCode == http.StatusTooManyRequests {
+			e.refusalCount++
+		}
 		return e.failureCount >= maxImmediateAttempts && time.Since(e.firstFailure) >= e.client.retryTimeout &&
 			!slices.ContainsFunc(e.attempts, isProgressing)
 	}
@@ -373,7 +380,7 @@ func (e *exchange) computeRetryDelay() time.Duration {
 	}
 	delay := 10 * time.Millisecond << min(len(e.attempts), 6)
 	if isResponse {
-		delay = max(delay, failure.retryAfter)
+		delay = max(delay, failure.retryAfter<<min(max(e.refusalCount-1, 0), maxRefusalDoublings))
 	}
 	return min(delay+rand.N(delay/4), e.client.retryTimeout)
 }

@@ -63,6 +63,9 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 	metrics.MustRegister(newCollector(local, administration), collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	counters.Register(metrics)
+	limits := gateway.Limits{
+		MaxRequests: config.MaxRequests, MaxConnections: config.MaxConnections, IsCongested: local.Router.SampleCongestion,
+	}
 	return gateway.New(gateway.Config{
 		Native:      native.NewHandler(access.NewGate(local.Volume, local.Mirror)),
 		OCI:         images,
@@ -73,7 +76,7 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 		Load:        &local.Control.Requests,
 		CheckReady:  local.CheckReady,
 		IsSlow:      local.Health.IsSlow,
-		Limits:      gateway.Limits{MaxRequests: config.MaxRequests, MaxConnections: config.MaxConnections},
+		Limits:      limits,
 		Registry:    metrics,
 		Logger:      logger,
 		SlowRequest: config.SlowRequest,

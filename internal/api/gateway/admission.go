@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"net/http"
+	"runtime"
 
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
@@ -17,6 +18,8 @@ const (
 	headerFieldCost = 96
 	// maxScrapeCount bounds the responses of /-/metrics, which needs no token and so takes no slot.
 	maxScrapeCount = 64
+	// minConcurrencyPerCore keeps a core busy while its requests wait for peers and disks.
+	minConcurrencyPerCore = 8
 )
 
 // Limits holds the operator's settings for admission.
@@ -25,6 +28,8 @@ type Limits struct {
 	MaxRequests int
 	// MaxConnections is the server's limit, or zero if it has none.
 	MaxConnections int
+	// IsCongested is admission.Limits.IsCongested.
+	IsCongested func() bool
 }
 
 // newController sets the node's budget. With the memory for uploads from peers, the connections and
@@ -34,11 +39,13 @@ func newController(limits Limits) *admission.Controller {
 	// A waiting request occupies a connection that cannot be evicted, so the queues must leave some.
 	spareCount := max(limits.MaxConnections-requestCount, limits.MaxConnections/2)
 	return admission.New(admission.Limits{
-		RequestCount:  requestCount,
-		WaitingCount:  spareCount * 15 / 16,
-		MemoryBytes:   448 << 20,
-		SmallBytes:    32 << 20,
-		OptionalBytes: 160 << 20,
+		RequestCount:   requestCount,
+		WaitingCount:   spareCount * 15 / 16,
+		MemoryBytes:    448 << 20,
+		SmallBytes:     32 << 20,
+		OptionalBytes:  160 << 20,
+		IsCongested:    limits.IsCongested,
+		MinConcurrency: minConcurrencyPerCore * runtime.GOMAXPROCS(0),
 	})
 }
 

@@ -104,7 +104,7 @@ func TestStepsSeparateTypicalFromSlowestRequests(t *testing.T) {
 		lines = append(lines, formatLine(201, 2000))
 	}
 	var steps Steps
-	require.NoError(t, steps.readAccessLog(strings.NewReader(strings.ReplaceAll(strings.Join(lines, "\n"), "\n\t", ""))))
+	require.NoError(t, steps.readAccessLog(strings.NewReader(strings.ReplaceAll(strings.Join(lines, "\n"), "\n\t", "")), time.Time{}))
 	var text strings.Builder
 	steps.writeText(&text)
 	require.Equal(t, "  put-new, mean ms: typical all 3.0, seal 2.0, link 1.0; slowest 1% all 100, seal 99, link 1\n"+

@@ -154,7 +154,7 @@ func (r *run) runPhase(ctx context.Context, workerLimit int, operations iter.Seq
 		core.Sleep(ctx, accessLogDelay)
 	}
 	for _, file := range accessLogs {
-		err = errors.Join(err, r.report.Steps.readAccessLog(file))
+		err = errors.Join(err, r.report.Steps.readAccessLog(file, phaseStart))
 	}
 	return err
 }

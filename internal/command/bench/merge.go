@@ -59,17 +59,30 @@ func addCounts[Map ~map[Key]Number, Key comparable, Number int | float64](total,
 // Timeline has a Histogram for each windowLength from Parameters.StartTime, of the requests that were due in it.
 type Timeline map[int]Histogram
 
-func (r *Report) addTimelines(added map[string]Timeline) {
-	if r.Timelines == nil {
-		r.Timelines = map[string]Timeline{}
+// addTimelines adds each timeline of added to total, which it creates if that is nil.
+func addTimelines(total, added map[string]Timeline) map[string]Timeline {
+	if total == nil {
+		total = map[string]Timeline{}
 	}
 	for class, timeline := range added {
-		if r.Timelines[class] == nil {
-			r.Timelines[class] = Timeline{}
+		if total[class] == nil {
+			total[class] = Timeline{}
 		}
 		for window, histogram := range timeline {
-			r.Timelines[class][window] = addCounts(r.Timelines[class][window], histogram)
+			total[class][window] = addCounts(total[class][window], histogram)
 		}
+	}
+	return total
+}
+
+// writeText omits a timeline of one window.
+func (t Timeline) writeText(w io.Writer, title string) {
+	if len(t) > 1 {
+		fmt.Fprintf(w, "  %s in each %s, p99 ms (count):", title, windowLength)
+		for _, window := range slices.Sorted(maps.Keys(t)) {
+			fmt.Fprintf(w, " %s (%d)", t[window].computePercentile(99), t[window].countSamples())
+		}
+		fmt.Fprintln(w)
 	}
 }
 
@@ -94,7 +107,7 @@ func Merge(reports []*Report) (*Report, error) {
 		merged.GeneratorSeconds = append(merged.GeneratorSeconds, seconds)
 		merged.StartLagP99 = max(merged.StartLagP99, report.StartLagP99)
 		merged.UploadCount += report.UploadCount
-		merged.addTimelines(report.Timelines)
+		merged.Timelines = addTimelines(merged.Timelines, report.Timelines)
 		merged.Cost.addCost(report.Cost, 1)
 		merged.Steps.addSteps(report.Steps)
 	}
@@ -124,13 +137,7 @@ func addRow(total, added Row) Row {
 
 func (r *Report) writeTimelines(w io.Writer) {
 	for _, class := range []string{saveTotalClass, "save-batch", jobClass, "storm"} {
-		if timeline := r.Timelines[class]; len(timeline) > 1 {
-			fmt.Fprintf(w, "  %s in each %s, p99 ms (count):", class, windowLength)
-			for _, window := range slices.Sorted(maps.Keys(timeline)) {
-				fmt.Fprintf(w, " %s (%d)", timeline[window].computePercentile(99), timeline[window].countSamples())
-			}
-			fmt.Fprintln(w)
-		}
+		r.Timelines[class].writeText(w, class)
 	}
 	if seconds := slices.Sorted(slices.Values(r.GeneratorSeconds)); len(seconds) > 1 {
 		fmt.Fprintf(w, "  of %d generators, half had finished after %.1f s, 90%% after %.1f s, and all after %.1f s\n",

@@ -83,7 +83,7 @@ func (r *Report) addSamples(samples *recorder, elapsed time.Duration) {
 	r.Rows = append(r.Rows, samples.summarizeSamples(elapsed)...)
 	for class, s := range samples.classes {
 		if len(s.timeline) > 0 {
-			r.addTimelines(map[string]Timeline{class: s.timeline})
+			r.Timelines = addTimelines(r.Timelines, map[string]Timeline{class: s.timeline})
 		}
 	}
 }

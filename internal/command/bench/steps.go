@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -23,17 +24,22 @@ const (
 	maxPrintedCount = 7
 	// The keys of a sum that are not steps.
 	countKey, totalKey = "count", "all"
+	// The keys of Steps.Responses.
+	servedOutcome, refusedOutcome, failedOutcome = "served", "refused", "other"
 )
 
-// Steps summarizes the successful native requests in the nodes' access logs.
+// Steps summarizes the native requests in the nodes' access logs.
 type Steps struct {
 	// Sums has, for each kind of request and range of durations, the number of requests and each step's microseconds.
 	Sums map[string]map[int]map[string]float64 `json:"sums"`
 	// SlowestPeers counts the slow, small requests by the host and the step for which they waited longest.
 	SlowestPeers map[string]float64 `json:"slowest_peers"`
+	// Responses has the durations of each outcome, by the windowLength of the phase in which the response ended.
+	Responses map[string]Timeline `json:"responses"`
 }
 
 type accessEntry struct {
+	Time         time.Time
 	FrontEnd     string `json:"front_end"`
 	Operation    string
 	Status       int
@@ -64,13 +70,22 @@ func openAccessLogs(paths []string) (files []*os.File, _ error) {
 }
 
 // readAccessLog skips a line that is not an entry, as the first and the last may be partial.
-func (s *Steps) readAccessLog(log io.Reader) error {
+func (s *Steps) readAccessLog(log io.Reader, phaseStart time.Time) error {
 	lines := bufio.NewScanner(log)
 	for lines.Buffer(nil, 1<<20); lines.Scan(); {
 		var entry accessEntry
-		if json.Unmarshal(lines.Bytes(), &entry) == nil && entry.FrontEnd == "native" && entry.Status < 300 {
-			s.addEntry(&entry)
+		if json.Unmarshal(lines.Bytes(), &entry) != nil || entry.FrontEnd != "native" {
+			continue
 		}
+		outcome, duration := failedOutcome, time.Duration(entry.Microseconds)*time.Microsecond
+		if entry.Status < http.StatusMultipleChoices {
+			outcome = servedOutcome
+			s.addEntry(&entry)
+		} else if entry.Status == http.StatusTooManyRequests {
+			outcome = refusedOutcome
+		}
+		window := int(entry.Time.Add(duration).Sub(phaseStart) / windowLength)
+		s.Responses = addTimelines(s.Responses, map[string]Timeline{outcome: {window: {findBucket(Latency(duration)): 1}}})
 	}
 	return lines.Err()
 }
@@ -111,6 +126,7 @@ func (s *Steps) addSteps(added Steps) {
 		}
 	}
 	s.SlowestPeers = addCounts(s.SlowestPeers, added.SlowestPeers)
+	s.Responses = addTimelines(s.Responses, added.Responses)
 }
 
 // computeMeans returns the mean milliseconds of each step, for the requests between two quantiles of the duration.
@@ -138,6 +154,9 @@ func (s *Steps) writeText(w io.Writer) {
 		fmt.Fprintf(w, "  %s, mean ms: typical %s; slowest 1%% %s\n", kind,
 			formatLargest(s.computeMeans(kind, 0.45, 0.55), maxPrintedCount, "%s %.1f"),
 			formatLargest(s.computeMeans(kind, 0.99, 1), maxPrintedCount, "%s %.0f"))
+	}
+	for _, outcome := range slices.Sorted(maps.Keys(s.Responses)) {
+		s.Responses[outcome].writeText(w, outcome+" responses")
 	}
 	var slowCount float64
 	hosts := map[string]float64{}

@@ -33,13 +33,18 @@ type Limits struct {
 	SmallBytes int64
 	// OptionalBytes bounds the memory that only makes requests faster, such as readahead.
 	OptionalBytes int64
+	// IsCongested, if not nil, reports whether requests queue for processors. The concurrency is then
+	// limited, to no less than MinConcurrency. It runs under the controller's lock.
+	IsCongested    func() bool
+	MinConcurrency int
 }
 
 type resource int
 
-// Requests wait for the first two resources, and get the others at once or not at all.
+// Requests wait for the first three resources, and get the others at once or not at all.
 const (
-	slots resource = iota
+	concurrency resource = iota // see concurrency.go
+	slots
 	memory
 	smallMemory
 	optionalMemory
@@ -58,13 +63,13 @@ const shareFactor = 3
 
 // Controller admits the requests of one node. It is safe for concurrent use.
 type Controller struct {
-	capacity amounts
-
 	// mu also guards the controller's accounts and requests.
-	mu       sync.Mutex
-	used     amounts
-	accounts map[string]*account
-	queues   [queuedResourceCount]queue
+	mu          sync.Mutex
+	capacity    amounts
+	used        amounts
+	accounts    map[string]*account
+	queues      [queuedResourceCount]queue
+	concurrency concurrencyLimit
 }
 
 // account exists while it has requests.
@@ -84,7 +89,11 @@ type ceiling struct {
 // New returns a Controller.
 func New(limits Limits) *Controller {
 	c := &Controller{accounts: map[string]*account{}}
+	c.concurrency = concurrencyLimit{
+		isCongested: limits.IsCongested, minCount: int64(limits.MinConcurrency), adjustedAt: time.Now(),
+	}
 	c.capacity = amounts{
+		concurrency:     math.MaxInt32,
 		slots:           int64(limits.RequestCount),
 		memory:          limits.MemoryBytes,
 		smallMemory:     limits.SmallBytes,
@@ -109,7 +118,7 @@ func (c *Controller) GetUsage() Usage {
 	defer c.mu.Unlock()
 	return Usage{
 		AdmittedCount: c.used[slots],
-		QueuedCount:   c.queues[slots].countWaiters() + c.queues[memory].countWaiters(),
+		QueuedCount:   c.queues[concurrency].countWaiters() + c.queues[slots].countWaiters() + c.queues[memory].countWaiters(),
 		ReservedBytes: c.used[memory] + c.used[smallMemory] + c.used[optionalMemory],
 	}
 }

@@ -30,7 +30,11 @@ func (q *queue) checkFairness() {
 	q.controller.mu.Lock()
 	defer q.controller.mu.Unlock()
 	q.grantWaiters() // a ceiling may have expired
-	q.preemptLargestAccount()
+	if q.kind == concurrency {
+		q.controller.adjustConcurrency() // Its holders expire.
+	} else {
+		q.preemptLargestAccount()
+	}
 	q.hasTimer = false
 	q.scheduleFairnessCheck()
 }

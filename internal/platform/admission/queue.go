@@ -12,7 +12,9 @@ import (
 // QueueTimeout bounds one wait for a slot or for memory.
 const QueueTimeout = 10 * time.Second
 
-var resourceNames = [queuedResourceCount]string{slots: "request slot", memory: "request memory"}
+var resourceNames = [queuedResourceCount]string{
+	concurrency: "processor time", slots: "request slot", memory: "request memory",
+}
 
 // queue holds the requests that wait for one resource. Its methods require controller.mu.
 type queue struct {
@@ -22,6 +24,8 @@ type queue struct {
 	waiters map[*account]*list.List
 	// hasTimer is set while a call of checkFairness is scheduled.
 	hasTimer bool
+	// nonemptySince is the time at which waiters last became nonempty.
+	nonemptySince time.Time
 }
 
 type waiter struct {
@@ -36,6 +40,10 @@ type waiter struct {
 func (q *queue) waitForGrant(ctx context.Context, r *Request, amount int64) error {
 	w := &waiter{request: r, amount: amount, start: time.Now(), granted: make(chan struct{})}
 	element := q.addWaiter(w)
+	timeout := QueueTimeout
+	if q.kind == concurrency && w.start.Sub(q.nonemptySince) > maxBurstDuration {
+		timeout = OverloadTimeout
+	}
 	q.grantWaiters()
 	q.scheduleFairnessCheck()
 
@@ -45,8 +53,8 @@ func (q *queue) waitForGrant(ctx context.Context, r *Request, amount int64) erro
 	case <-w.granted:
 	case <-ctx.Done():
 		err = fmt.Errorf("%w: wait for %s: %w", core.ErrUnavailable, resourceNames[q.kind], ctx.Err())
-	case <-time.After(QueueTimeout):
-		err = fmt.Errorf("%w: the node had no free %s for %s", core.ErrOverloaded, resourceNames[q.kind], QueueTimeout)
+	case <-time.After(timeout):
+		err = fmt.Errorf("%w: the node had no free %s for %s", core.ErrOverloaded, resourceNames[q.kind], timeout)
 	}
 	q.controller.mu.Lock()
 
@@ -59,6 +67,9 @@ func (q *queue) waitForGrant(ctx context.Context, r *Request, amount int64) erro
 }
 
 func (q *queue) addWaiter(w *waiter) *list.Element {
+	if len(q.waiters) == 0 {
+		q.nonemptySince = w.start
+	}
 	waiters := q.waiters[w.request.account]
 	if waiters == nil {
 		waiters = list.New()

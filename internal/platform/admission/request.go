@@ -39,6 +39,9 @@ type Request struct {
 	waitCount     int
 	responseHeld  amounts // the part of held that KeepForResponse has moved here
 	isFinished    bool
+	// countedElement is in concurrencyLimit.counted since countedAt, or nil.
+	countedElement *list.Element
+	countedAt      time.Time
 }
 
 type requestKey struct{}
@@ -65,6 +68,9 @@ func Admit(ctx context.Context, accountName string) error {
 	r.controller.mu.Lock()
 	defer r.controller.mu.Unlock()
 	r.joinAccount(accountName)
+	if err := r.acquireConcurrency(ctx); err != nil {
+		return err
+	}
 	if err := r.acquire(ctx, slots, 1); err != nil || r.overheadBytes <= requestBytes {
 		return err
 	}
@@ -118,6 +124,7 @@ func (r *Request) Finish() {
 	defer r.controller.mu.Unlock()
 	if r.account != nil && !r.isFinished {
 		r.isFinished = true // first, so that release grants nothing to this request
+		r.controller.concurrency.stopCounting(r)
 		r.release(r.held)
 		r.account.requests.Remove(r.element)
 		if r.account.requests.Len() == 0 {

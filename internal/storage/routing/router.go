@@ -33,9 +33,10 @@ var errNoLeader = errors.New("no replica accepts requests as the leader")
 
 // Router sends operations to shard leaders. It is safe for concurrent use.
 type Router struct {
-	endpoint *rpc.Endpoint
-	shards   *Map
-	estimate atomic.Pointer[shard.TimeSample]
+	endpoint   *rpc.Endpoint
+	shards     *Map
+	estimate   atomic.Pointer[shard.TimeSample]
+	congestion congestionMeter
 
 	mu      sync.Mutex
 	watches map[watchedLeader]*leaderWatch
@@ -216,6 +217,7 @@ func (r *Router) sendAttempt(
 	if maxDelay == 0 {
 		r.endpoint.Silence().RecordCallLatency(time.Since(start))
 		target.window.recordAnswer(start, received.IsOverloaded, r.endpoint.CountMembers())
+		r.congestion.recordAnswer(received.IsOverloaded)
 	}
 	if received.Leader == 0 {
 		target.rotateLeader(leader)
