@@ -25,7 +25,7 @@ const (
 	// The keys of a sum that are not steps.
 	countKey, totalKey = "count", "all"
 	// The keys of Steps.Responses.
-	servedOutcome, refusedOutcome, failedOutcome = "served", "refused", "other"
+	savedOutcome, servedOutcome, refusedOutcome, failedOutcome = "successful saves", "other successes", "refusals", "other errors"
 )
 
 // Steps summarizes the native requests in the nodes' access logs.
@@ -81,6 +81,9 @@ func (s *Steps) readAccessLog(log io.Reader, phaseStart time.Time) error {
 		if entry.Status < http.StatusMultipleChoices {
 			outcome = servedOutcome
 			s.addEntry(&entry)
+			if entry.SavedBytes > 0 {
+				outcome = savedOutcome
+			}
 		} else if entry.Status == http.StatusTooManyRequests {
 			outcome = refusedOutcome
 		}
@@ -156,7 +159,7 @@ func (s *Steps) writeText(w io.Writer) {
 			formatLargest(s.computeMeans(kind, 0.99, 1), maxPrintedCount, "%s %.0f"))
 	}
 	for _, outcome := range slices.Sorted(maps.Keys(s.Responses)) {
-		s.Responses[outcome].writeText(w, outcome+" responses")
+		s.Responses[outcome].writeText(w, outcome)
 	}
 	var slowCount float64
 	hosts := map[string]float64{}

@@ -21,10 +21,11 @@ const (
 	growthFactor     = 1.25
 	// rateTimeConstant smooths the rate of completions.
 	rateTimeConstant = time.Second
-	// A queue that has not been empty for maxBurstDuration is an overload, and its requests wait for OverloadTimeout.
+	// A burst ends once no request has had to wait for minBurstGap. Its requests may wait until maxBurstDuration after
+	// its start. It is an overload from then on, and each waits for overloadTimeout.
+	minBurstGap      = time.Second
 	maxBurstDuration = 3 * time.Second
-	// OverloadTimeout replaces QueueTimeout during an overload.
-	OverloadTimeout = 100 * time.Millisecond
+	overloadTimeout  = 200 * time.Millisecond
 )
 
 // concurrencyLimit sets the capacity of the resource concurrency. Its methods require controller.mu.
@@ -37,6 +38,18 @@ type concurrencyLimit struct {
 	completedCount int
 	adjustedAt     time.Time
 	smoothedRate   float64
+}
+
+// computeTimeout takes a request that is about to wait.
+func (q *queue) computeTimeout() time.Duration {
+	if q.kind != concurrency {
+		return QueueTimeout
+	}
+	now := time.Now()
+	if len(q.waiters) == 0 && now.Sub(q.lastWaitEnd) > minBurstGap {
+		q.burstStart = now
+	}
+	return max(maxBurstDuration-now.Sub(q.burstStart), overloadTimeout)
 }
 
 // startCounting takes a request that has just acquired the resource.

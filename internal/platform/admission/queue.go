@@ -24,8 +24,8 @@ type queue struct {
 	waiters map[*account]*list.List
 	// hasTimer is set while a call of checkFairness is scheduled.
 	hasTimer bool
-	// nonemptySince is the time at which waiters last became nonempty.
-	nonemptySince time.Time
+	// burstStart and lastWaitEnd serve computeTimeout.
+	burstStart, lastWaitEnd time.Time
 }
 
 type waiter struct {
@@ -39,11 +39,8 @@ type waiter struct {
 // waitForGrant unlocks controller.mu while it waits.
 func (q *queue) waitForGrant(ctx context.Context, r *Request, amount int64) error {
 	w := &waiter{request: r, amount: amount, start: time.Now(), granted: make(chan struct{})}
+	timeout := q.computeTimeout()
 	element := q.addWaiter(w)
-	timeout := QueueTimeout
-	if q.kind == concurrency && w.start.Sub(q.nonemptySince) > maxBurstDuration {
-		timeout = OverloadTimeout
-	}
 	q.grantWaiters()
 	q.scheduleFairnessCheck()
 
@@ -54,7 +51,8 @@ func (q *queue) waitForGrant(ctx context.Context, r *Request, amount int64) erro
 	case <-ctx.Done():
 		err = fmt.Errorf("%w: wait for %s: %w", core.ErrUnavailable, resourceNames[q.kind], ctx.Err())
 	case <-time.After(timeout):
-		err = fmt.Errorf("%w: the node had no free %s for %s", core.ErrOverloaded, resourceNames[q.kind], timeout)
+		err = fmt.Errorf("%w: the node had no free %s for %s", core.ErrOverloaded, resourceNames[q.kind],
+			timeout.Round(time.Millisecond))
 	}
 	q.controller.mu.Lock()
 
@@ -67,9 +65,6 @@ func (q *queue) waitForGrant(ctx context.Context, r *Request, amount int64) erro
 }
 
 func (q *queue) addWaiter(w *waiter) *list.Element {
-	if len(q.waiters) == 0 {
-		q.nonemptySince = w.start
-	}
 	waiters := q.waiters[w.request.account]
 	if waiters == nil {
 		waiters = list.New()
@@ -84,6 +79,7 @@ func (q *queue) addWaiter(w *waiter) *list.Element {
 func (q *queue) removeWaiter(owner *account, element *list.Element) {
 	waiters := q.waiters[owner]
 	waiters.Remove(element)
+	q.lastWaitEnd = time.Now()
 	if waiters.Len() == 0 {
 		delete(q.waiters, owner)
 	}
