@@ -95,18 +95,19 @@ func TestErrorTellsWhetherOutcomeIsKnown(t *testing.T) {
 	}
 }
 
-func TestRetryAfterIsHonored(t *testing.T) {
+func TestRetryAfterIsHonoredAndDoubles(t *testing.T) {
 	t.Parallel()
 	var requestCount atomic.Int64
 	c := newTestClient(t, "", startMock(t, func(w http.ResponseWriter, _ *http.Request) {
-		if requestCount.Add(1) == 1 {
+		if requestCount.Add(1) <= 2 {
 			w.Header().Set("Retry-After", "1")
 			w.WriteHeader(http.StatusTooManyRequests)
 		}
 	}))
+	c.retryTimeout = time.Minute
 	start := time.Now()
 	require.NoError(t, c.Delete(t.Context(), "a", nil))
-	require.GreaterOrEqual(t, time.Since(start), time.Second)
+	require.GreaterOrEqual(t, time.Since(start), 3*time.Second)
 }
 
 func TestReadResumesOnlyTheSameVerifiedContent(t *testing.T) {

@@ -99,11 +99,21 @@ connect_client() {
   export DEDUPVOL_TOKEN DEDUPVOL_ENDPOINTS
 }
 
-# agree_on_start NAME prints a time that machine 0 has saved in the cluster.
+# agree_on_start NAME prints a time that machine 0 has saved in the cluster, once all machines have arrived.
 agree_on_start() {
   if ((${#machines[@]} == 1)); then echo $((EPOCHSECONDS + 1)) && return; fi
-  if ((machine_index == 0)); then echo $((EPOCHSECONDS + 10)) | "$bench" put --quiet - "start/$1" >&2; fi
+  "$bench" put --quiet - "arrived/$1/$machine_index" </dev/null >&2
+  if ((machine_index == 0)); then
+    retry_command check_arrivals "$1" && "$bench" rm -r --quiet "arrived/$1/" >&2
+    echo $((EPOCHSECONDS + 6)) | "$bench" put --quiet - "start/$1" >&2
+  fi
   retry_command read_start_time "$1"
+}
+
+check_arrivals() {
+  local count
+  count=$("$bench" ls "arrived/$1/" | wc -l)
+  ((count >= ${#machines[@]})) || { echo "$count of ${#machines[@]} machines have arrived at phase $1" >&2 && return 1; }
 }
 
 # read_start_time NAME fails for the time of an earlier phase with that name.
@@ -123,7 +133,8 @@ run_phase() {
   local name=$1 seconds=$2 workload=$3 start_time earlier_counts status=0 pids
   connect_client
   mapfile -t pids < <(list_running_nodes | cut -d' ' -f2)
-  start_time=$(agree_on_start "$name") earlier_counts=$(count_log_messages | sed -E 's/^ */-/')
+  start_time=$(agree_on_start "$name")
+  earlier_counts=$(count_log_messages | sed -E 's/^ */-/')
   truncate --size 0 "$data"/*.access
   "$bench" bench --retry-timeout 30s --json --keep --heap 128MiB --seed $SRANDOM --content-key fleet \
     --start-time "$start_time" --duration "${seconds}s" --warmup "$((seconds / 5))s" \

@@ -104,11 +104,26 @@ func TestStepsSeparateTypicalFromSlowestRequests(t *testing.T) {
 		lines = append(lines, formatLine(201, 2000))
 	}
 	var steps Steps
-	require.NoError(t, steps.readAccessLog(strings.NewReader(strings.ReplaceAll(strings.Join(lines, "\n"), "\n\t", "")), time.Time{}))
+	log := strings.ReplaceAll(strings.Join(lines, "\n"), "\n\t", "")
+	require.NoError(t, steps.readAccessLog(strings.NewReader(log), time.Time{}))
 	var text strings.Builder
 	steps.writeText(&text)
 	require.Equal(t, "  put-new, mean ms: typical all 3.0, seal 2.0, link 1.0; slowest 1% all 100, seal 99, link 1\n"+
 		"  1 small requests over 50ms waited longest for: b 1; by step: b seal 1\n", text.String())
+}
+
+func TestStepsCountResponsesByOutcomeAndEndTime(t *testing.T) {
+	const log = `{"time":"2027-01-01T00:00:04.9Z","front_end":"native","status":429,"duration_us":200000}
+{"time":"2027-01-01T00:00:01Z","front_end":"native","status":201,"saved_bytes":1,"duration_us":1000}
+{"time":"2027-01-01T00:00:01Z","front_end":"native","status":200,"duration_us":1000}
+{"time":"2027-01-01T00:00:01Z","front_end":"native","status":503,"duration_us":1000}`
+	var steps Steps
+	require.NoError(t, steps.readAccessLog(strings.NewReader(log), time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)))
+	early := Timeline{0: {findBucket(Latency(time.Millisecond)): 1}}
+	require.Equal(t, map[string]Timeline{
+		savedOutcome: early, servedOutcome: early, failedOutcome: early,
+		refusedOutcome: {1: {findBucket(Latency(200 * time.Millisecond)): 1}},
+	}, steps.Responses)
 }
 
 func TestOnlyWorkMetricsAreScraped(t *testing.T) {

@@ -33,11 +33,15 @@ type fixture struct {
 	servedCount, refusedCount atomic.Int64
 }
 
-// runWithController also requires that the requests leave nothing behind.
 func runWithController(t *testing.T, test func(*testing.T, *fixture)) {
+	runWithLimits(t, testLimits, test)
+}
+
+// runWithLimits also requires that the requests leave nothing behind.
+func runWithLimits(t *testing.T, limits Limits, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		f := &fixture{Controller: New(testLimits), t: t, ctx: ctx}
+		f := &fixture{Controller: New(limits), t: t, ctx: ctx}
 		test(t, f)
 		cancel()
 		f.requests.Wait()

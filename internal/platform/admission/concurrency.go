@@ -12,7 +12,7 @@ import (
 // messages too. See journal/overload.md.
 
 const (
-	targetLatency = 200 * time.Millisecond
+	targetLatency = 400 * time.Millisecond
 	// maxCountedAge is how long a request counts against the limit. A long transfer or an unavailable shard thus
 	// cannot exhaust it.
 	maxCountedAge = time.Second
