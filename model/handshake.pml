@@ -9,17 +9,20 @@
  * Raft is reduced to three rounds that each need a quorum: the leader of term 1 replicates one
  * entry, and two candidates campaign in term 2 or 3. The properties are:
  *   - no term has two leaders;
- *   - if the entry commits, every later leader has it.
+ *   - if the entry commits, every later leader has it;
+ *   - after an election, no read finds enough voters that confirm term 1.
  *
- * A request and its response are one step, and only a report can be lost in between. Pre-votes,
- * reads and membership changes are left to the simulation.
+ * A request and its response are one step, and only a report can be lost in between. Pre-votes are left
+ * to the simulation, and membership changes to TestReportsCoverTheCommitsAroundAChange.
+ *
+ * The other voters are interchangeable, so each step ends by sorting them by their states.
  */
 
 #define QUORUM (VOTERS / 2 + 1)
 #define OLD 0
 #define NEW VOTERS
 #define VOTER_BIT(p) (1 << ((p) % VOTERS))
-#define COUNT_BITS(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1) + (s >> 4 & 1))
+#define COUNT_BITS(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1) + (s >> 4 & 1) + (s >> 5 & 1))
 #define APPEND 0
 #define ROUND_COUNT 3
 
@@ -45,6 +48,8 @@ byte responses[ROUND_COUNT];
 byte elected_terms;
 bool is_committed;
 bool has_leader_without_entry;
+
+hidden byte witness, count_with_old, count_with_new;
 
 #define IS_RUNNING(p) (p != NEW || phase == running)
 
@@ -81,9 +86,15 @@ bool has_leader_without_entry;
 #endif
 
 #ifdef WRONG_NODE_IS_LOST
-#define REQUIRED_REPORTS (QUORUM - 1) /* another node answers at the address of one voter */
+#define REQUIRED_REPORTS (VOTERS - QUORUM) /* another node answers at the address of one voter */
 #else
-#define REQUIRED_REPORTS QUORUM
+#define REQUIRED_REPORTS (VOTERS - QUORUM + 1)
+#endif
+
+#ifdef HALF_CONFIRMS_READ
+#define READ_QUORUM (VOTERS - QUORUM + 1) /* this intersects every quorum, but perhaps only in the copied voter */
+#else
+#define READ_QUORUM QUORUM
 #endif
 
 #define GRANTS_VOTE(p, candidate, t) \
@@ -112,6 +123,17 @@ inline start_round(t) {
 	has_voted[p] = true
 }
 
+/* A read counts NEW, or else OLD and only voters whose crash vectors do not expose that. */
+inline check_reads() {
+	count_with_old = (term[OLD] == 1);
+	count_with_new = (term[NEW] == 1 && IS_RUNNING(NEW));
+	for (witness : 1 .. VOTERS - 1) {
+		count_with_old = count_with_old + (term[witness] == 1 && !knows_new[witness]);
+		count_with_new = count_with_new + (term[witness] == 1)
+	}
+	assert(count_with_old < READ_QUORUM && count_with_new < READ_QUORUM)
+}
+
 inline complete_round() {
 	responses[r] = 0;
 	if
@@ -119,7 +141,8 @@ inline complete_round() {
 	:: else ->
 		assert(!(elected_terms & (1 << round_term[r])));
 		elected_terms = elected_terms | (1 << round_term[r]);
-		has_leader_without_entry = has_leader_without_entry || !has_entry[owner[r]]
+		has_leader_without_entry = has_leader_without_entry || !has_entry[owner[r]];
+		check_reads()
 	fi;
 	assert(!(is_committed && has_leader_without_entry))
 }
@@ -194,11 +217,36 @@ inline take_step() {
 	fi
 }
 
-/* The other voters are interchangeable, so a round goes to the first of them that has had none. */
-#define IS_REDUNDANT_OWNER(p) (p > 1 && p != NEW && p > owner[0] + 1 && p > owner[1] + 1)
+#define IN_ROUND(p, r) ((responses[r] >> (p) & 1) + (owner[r] == (p)))
+#define SORT_KEY(p) (((((((term[p] * 2 + has_voted[p]) * 2 + has_entry[p]) * 2 + knows_new[p]) * 2 + \
+	(reporters >> (p) & 1)) * 3 + IN_ROUND(p, 0)) * 3 + IN_ROUND(p, 1)) * 3 + IN_ROUND(p, 2))
+
+/* Each of these exchanges voters p and p + 1. */
+#define SWAP_ELEMENTS(array) swapped = array[p]; array[p] = array[p + 1]; array[p + 1] = swapped
+#define SWAP_BITS(set) set = set ^ ((set >> p ^ set >> (p + 1)) & 1) * (3 << p)
+#define SWAP_ID(id) id = (id == p -> p + 1 : (id == p + 1 -> p : id))
+
+/* This also clears the owners of the rounds that have ended, which no step reads. */
+inline sort_voters() {
+	for (r : 0 .. ROUND_COUNT - 1) {
+		owner[r] = (responses[r] == 0 -> OLD : owner[r])
+	}
+	p = 1;
+	do
+	:: p == VOTERS - 1 -> break
+	:: p < VOTERS - 1 && SORT_KEY(p) > SORT_KEY(p + 1) ->
+		SWAP_ELEMENTS(term); SWAP_ELEMENTS(has_voted); SWAP_ELEMENTS(has_entry); SWAP_ELEMENTS(knows_new);
+		SWAP_BITS(reporters);
+		for (r : 0 .. ROUND_COUNT - 1) {
+			SWAP_BITS(responses[r]); SWAP_ID(owner[r])
+		}
+		p = (p > 1 -> p - 1 : p)
+	:: else -> p++
+	od
+}
 
 init {
-	byte p, r, round_index;
+	byte p, r, round_index, swapped;
 	atomic {
 		select (p : OLD .. 1);
 		has_entry[p] = true;
@@ -208,13 +256,14 @@ init {
 	:: atomic {
 		select (p : OLD .. NEW);
 		select (r : 0 .. 2);
-		if
-		:: round_term[r] == 0 && IS_REDUNDANT_OWNER(p)
-		:: else -> take_step()
-		fi;
-		p = 0;
-		r = 0;
-		round_index = 0
+		take_step();
+		d_step {
+			sort_voters();
+			p = 0;
+			r = 0;
+			round_index = 0;
+			swapped = 0
+		}
 	}
 	od
 }
