@@ -1295,8 +1295,8 @@ func (z *remnant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *replicaChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Generation)
 	o, err = z.Replica.MarshalMsg(o)
 	if err != nil {
@@ -1309,6 +1309,7 @@ func (z *replicaChange) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Outgoing")
 		return
 	}
+	o = msgp.AppendBool(o, z.Confirms)
 	return
 }
 
@@ -1353,6 +1354,14 @@ func (z *replicaChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Confirms, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirms")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1367,15 +1376,15 @@ func (z *replicaChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *replicaChange) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Replica.Msgsize() + msgp.BoolSize + z.Outgoing.Msgsize()
+	s = 1 + msgp.Uint64Size + z.Replica.Msgsize() + msgp.BoolSize + z.Outgoing.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Replica.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Replica")
@@ -1398,6 +1407,14 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Vector[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Vector", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+	for za0002 := range z.Changes {
+		o, err = z.Changes[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes", za0002)
 			return
 		}
 	}
@@ -1474,6 +1491,27 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes")
+			return
+		}
+		if cap(z.Changes) >= int(zb0003) {
+			z.Changes = (z.Changes)[:zb0003]
+		} else {
+			z.Changes = make([]replicaChange, zb0003)
+		}
+		for za0002 := range z.Changes {
+			bts, err = z.Changes[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1492,14 +1530,18 @@ func (z *report) Msgsize() (s int) {
 	for za0001 := range z.Vector {
 		s += z.Vector[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Changes {
+		s += z.Changes[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *reportRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -1511,6 +1553,7 @@ func (z *reportRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.BootID)
+	o = msgp.AppendBool(o, z.ListsChanges)
 	return
 }
 
@@ -1547,6 +1590,14 @@ func (z *reportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ListsChanges, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListsChanges")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1561,7 +1612,7 @@ func (z *reportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *reportRequest) Msgsize() (s int) {
-	s = 1 + z.Shard.Msgsize() + z.Caller.Msgsize() + msgp.StringPrefixSize + len(z.BootID)
+	s = 1 + z.Shard.Msgsize() + z.Caller.Msgsize() + msgp.StringPrefixSize + len(z.BootID) + msgp.BoolSize
 	return
 }
 

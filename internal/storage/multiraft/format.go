@@ -70,6 +70,8 @@ type reportRequest struct {
 	// BootID, if not empty, is the Config.BootID of node Caller, which votes once it has the reports.
 	Caller core.NodeID
 	BootID string
+	// ListsChanges asks for report.Changes, from version 5.
+	ListsChanges bool
 }
 
 // report is a node's answer in the recovery handshake.
@@ -83,6 +85,8 @@ type report struct {
 	IsSettledLeader bool
 	// Vector restores the incarnations that an old disk has forgotten.
 	Vector []rpc.Process
+	// Changes holds the membership changes in the durable log that are not applied yet.
+	Changes []replicaChange
 }
 
 type snapshotHeader struct {
@@ -101,6 +105,8 @@ type replicaChange struct {
 	IsRemoval  bool
 	// Outgoing, if nonzero, is the voter that Replica replaces through a joint configuration.
 	Outgoing shard.ReplicaID
+	// Confirms is the next value of Descriptor.IsConfirmed, from version 5.
+	Confirms bool
 }
 
 type splitRequest struct {

@@ -29,6 +29,8 @@ type survey struct {
 	lost []core.NodeID
 	// mayLackVoters means that descriptor has one voter, and that a newer one was not ruled out.
 	mayLackVoters bool
+	// wasConfirmed means that descriptor was known as confirmed before the round, whose reports list their changes.
+	wasConfirmed bool
 }
 
 // bounds is what a survey proves about the past of one replica.
@@ -57,10 +59,14 @@ func (s *Store) serveReport(ctx context.Context, received *reportRequest) (*repo
 	}
 	return callReplica(ctx, r, func() *report {
 		r.markActive()
+		var changes []replicaChange
+		if received.ListsChanges {
+			changes = r.listPendingChanges()
+		}
 		return &report{
 			Replica: r.state.Self, Descriptor: r.state.Descriptor, Term: r.hardState.Term, Last: r.last,
-			IsSettledLeader: r.isSettledLeader(),
-			Vector:          buildVector(&r.state.Descriptor, s.endpoint.Incarnations().GetTable()),
+			IsSettledLeader: r.isSettledLeader(), Changes: changes,
+			Vector: buildVector(&r.state.Descriptor, s.endpoint.Incarnations().GetTable()),
 		}
 	})
 }
@@ -77,6 +83,7 @@ func (s *Store) requestReports(
 	ctx, cancel := context.WithTimeout(ctx, reportTimeoutTicks*s.config.TickInterval)
 	defer cancel()
 	newest := s.findOwner(&descriptor)
+	request.ListsChanges = newest.IsConfirmed
 	nodes := otherNodes
 	for _, member := range newest.Replicas {
 		nodes = append(nodes, member.Node)
@@ -102,13 +109,14 @@ func (s *Store) requestReports(
 	}
 	calls.Wait()
 	collected.descriptor = s.findOwner(&descriptor)
+	collected.wasConfirmed = newest.IsConfirmed && collected.descriptor.Generation == newest.Generation
 	return collected
 }
 
 func (s *survey) isLost(node core.NodeID) bool { return slices.Contains(s.lost, node) }
 
-// computeBounds needs answers from a majority of the voters of each configuration, not counting self: every
-// quorum that self was ever part of then has another member among them.
+// computeBounds needs a report from another member of every quorum that self was ever part of. journal/six-voters.md
+// proves that of both rules.
 func (s *survey) computeBounds(self shard.ReplicaID) bounds {
 	var computed bounds
 	var leaderTerm uint64
@@ -135,19 +143,48 @@ func (s *survey) computeBounds(self shard.ReplicaID) bounds {
 		}
 	}
 	own, isMember := s.descriptor.FindReplicaByID(self)
-	computed.isProven = isMember
-	for _, voters := range s.descriptor.ListConfigurations() {
-		majority := len(voters)/2 + 1
-		others := slices.DeleteFunc(voters, func(member shard.Replica) bool { return member.ID == self })
-		answerCount := len((&shard.Descriptor{Replicas: others}).ListReplicasExcept(computed.awaited))
-		computed.isProven = computed.isProven && answerCount >= min(majority, len(others))
-	}
+	computed.isProven = isMember && (s.hasMajority(self, computed.awaited) || s.hasConfirmedHalf(self))
 	hasNeverVoted := !s.descriptor.IsVoter(own) && leaderTerm == computed.abstainTerm
 	if reportCount < otherCount && !hasNeverVoted {
 		// A voter that did not report may hold this replica's vote for the next term.
 		computed.abstainTerm++
 	}
 	return computed
+}
+
+// hasMajority reports whether a majority of each configuration, not counting self, is outside awaited. Those intersect
+// the quorums of a configuration with one voter more or fewer too.
+func (s *survey) hasMajority(self shard.ReplicaID, awaited []core.NodeID) bool {
+	return !slices.ContainsFunc(s.descriptor.ListConfigurations(), func(voters []shard.Replica) bool {
+		majority := len(voters)/2 + 1
+		others := slices.DeleteFunc(voters, func(member shard.Replica) bool { return member.ID == self })
+		return len((&shard.Descriptor{Replicas: others}).ListReplicasExcept(awaited)) < min(majority, len(others))
+	})
+}
+
+// hasConfirmedHalf reports whether half of each configuration has reported, not counting self. Of an even number of
+// voters, that is one fewer than a majority, and it intersects only the quorums of that very configuration. The
+// confirmation rules out earlier ones, and a reporter has the change to any later one in its log.
+func (s *survey) hasConfirmedHalf(self shard.ReplicaID) bool {
+	var reporters []shard.ReplicaID
+	var changes []replicaChange
+	for _, member := range s.descriptor.Replicas {
+		if received := s.reports[member.Node]; received != nil && member.ID != self && s.descriptor.IsVoter(member) {
+			reporters, changes = append(reporters, member.ID), append(changes, received.Changes...)
+		}
+	}
+	hasHalf := func(voters []shard.Replica) bool {
+		isReporter := func(member shard.Replica) bool { return slices.Contains(reporters, member.ID) }
+		return 2*len(slices.DeleteFunc(slices.Clone(voters), isReporter)) <= len(voters)
+	}
+	lacksHalf := func(voters []shard.Replica) bool { return !hasHalf(voters) }
+	mayEvadeReporters := func(change replicaChange) bool {
+		// A quorum of a joint descriptor includes one of each configuration.
+		return change.Generation > s.descriptor.Generation || change.Generation == s.descriptor.Generation &&
+			!slices.ContainsFunc(change.computeResult(s.descriptor).ListConfigurations(), hasHalf)
+	}
+	return s.wasConfirmed && !slices.ContainsFunc(s.descriptor.ListConfigurations(), lacksHalf) &&
+		!slices.ContainsFunc(changes, mayEvadeReporters)
 }
 
 // startHandshake begins a round of reports, unless one is running or the bounds are already met.

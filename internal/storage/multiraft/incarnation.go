@@ -18,7 +18,7 @@ import (
 // still run on a copy of the disk, or have a response in flight, so no quorum may count it from
 // then on. The voters that reported refuse it, because they stored the new incarnation first.
 //
-// With 5 voters, the leader or a candidate may be the one that did not report. Each of its quorums
+// With more than 3 voters, the leader or a candidate may be the one that did not report. Each of its quorums
 // includes one that did, so every Raft message conveys the sender's crash vector: the incarnations
 // that it knows for the shard's nodes. The recipient discards the responses of superseded processes
 // before it counts the sender's (Michael et al., "Recovering Shared Objects Without Stable

@@ -53,6 +53,12 @@ func (l *Leader) PromoteLearner(ctx context.Context, generation uint64, learner 
 	return l.changeReplicas(ctx, &replicaChange{Generation: generation, Replica: learner})
 }
 
+// ConfirmVoters sets Descriptor.IsConfirmed by a change that leaves the replicas as they are: it promotes a voter other
+// than the leader again. It requires version 5.
+func (l *Leader) ConfirmVoters(ctx context.Context, generation uint64, voter shard.Replica) error {
+	return l.changeReplicas(ctx, &replicaChange{Generation: generation, Replica: voter})
+}
+
 // RemoveReplica removes a replica other than the leader's own.
 func (l *Leader) RemoveReplica(ctx context.Context, generation uint64, removed shard.Replica) error {
 	return l.changeReplicas(ctx, &replicaChange{Generation: generation, Replica: removed, IsRemoval: true})
@@ -63,6 +69,7 @@ func (l *Leader) changeReplicas(ctx context.Context, change *replicaChange) erro
 	submitted := &submission{done: make(chan bool, 1)}
 	r.postFunction(func() {
 		r.markActive()
+		change.Confirms = r.store.endpoint.Versions().IsActive(core.Version5) && change.keepsVoterCount(&r.state.Descriptor)
 		isProposed := r.isSettledLeader() && change.isValid(&r.state) &&
 			r.raft.ProposeConfChange(change.toRaft(&r.state.Descriptor)) == nil
 		if r.trackProposal([]*submission{submitted}, isProposed); isProposed {
@@ -133,35 +140,51 @@ func (a *application) applyReplicaChange(position shard.Position, raftEntry *raf
 // updateReplicas makes the same change to the descriptor and to Raft's configuration.
 func (r *replica) updateReplicas(change *replicaChange) {
 	r.raft.ApplyConfChange(change.toRaft(&r.state.Descriptor))
-	applyChange(&r.state.Descriptor, change)
+	if r.state.Descriptor = *change.computeResult(r.state.Descriptor); r.state.Descriptor.IsJoint() {
+		coverage.Mark("joint configuration entered")
+	}
 	if change.IsRemoval {
 		delete(r.peers, change.Replica.ID)
 	}
 }
 
-func applyChange(d *shard.Descriptor, change *replicaChange) {
-	d.Generation++
-	d.Replicas = slices.DeleteFunc(slices.Clone(d.Replicas), func(member shard.Replica) bool {
-		return member.ID == change.Replica.ID
-	})
-	if !change.IsRemoval {
-		d.Replicas = append(d.Replicas, change.Replica)
-	}
-	d.Outgoing, d.Incoming = 0, 0
-	index := slices.IndexFunc(d.Replicas, func(member shard.Replica) bool { return member.ID == change.Outgoing })
-	if index >= 0 {
-		coverage.Mark("voter moved within a host")
-		d.Outgoing, d.Incoming, d.Replicas[index].IsLearner = change.Outgoing, change.Replica.ID, true
-	}
+func (c *replicaChange) keepsVoterCount(current *shard.Descriptor) bool {
+	return c.computeResult(*current).CountVoters() == current.CountVoters()
 }
 
-// listPendingDescriptors returns the members after each change in the durable log that is not applied yet.
+// computeResult returns the descriptor that the change makes of d.
+func (c *replicaChange) computeResult(d shard.Descriptor) *shard.Descriptor {
+	d.Generation, d.IsConfirmed = c.Generation+1, c.Confirms
+	d.Replicas = slices.DeleteFunc(slices.Clone(d.Replicas), func(member shard.Replica) bool {
+		return member.ID == c.Replica.ID
+	})
+	if !c.IsRemoval {
+		d.Replicas = append(d.Replicas, c.Replica)
+	}
+	d.Outgoing, d.Incoming = 0, 0
+	index := slices.IndexFunc(d.Replicas, func(member shard.Replica) bool { return member.ID == c.Outgoing })
+	if index >= 0 {
+		d.Outgoing, d.Incoming, d.Replicas[index].IsLearner = c.Outgoing, c.Replica.ID, true
+	}
+	return &d
+}
+
+// listPendingDescriptors returns the members after each of listPendingChanges.
 func (r *replica) listPendingDescriptors() (pending []shard.Descriptor) {
+	descriptor := r.state.Descriptor
+	for _, change := range r.listPendingChanges() {
+		descriptor = *change.computeResult(descriptor)
+		pending = append(pending, descriptor)
+	}
+	return pending
+}
+
+// listPendingChanges returns the membership changes in the durable log that are not applied yet.
+func (r *replica) listPendingChanges() (pending []replicaChange) {
 	lastIndex, _ := r.storage.LastIndex()
 	if lastIndex <= r.state.Applied.Index {
 		return nil
 	}
-	descriptor := r.state.Descriptor
 	entries, _ := r.storage.Entries(r.state.Applied.Index+1, lastIndex+1, math.MaxUint64)
 	for _, raftEntry := range entries {
 		if !isConfChange(raftEntry) {
@@ -169,9 +192,7 @@ func (r *replica) listPendingDescriptors() (pending []shard.Descriptor) {
 		}
 		var change replicaChange
 		if encoded, err := decodeChangeContext(raftEntry); err == nil && codec.Decode(encoded, &change) == nil {
-			descriptor.Generation = change.Generation
-			applyChange(&descriptor, &change)
-			pending = append(pending, descriptor)
+			pending = append(pending, change)
 		}
 	}
 	return pending

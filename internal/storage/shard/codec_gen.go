@@ -71,8 +71,8 @@ func (z Counters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendString(o, string(z.Start))
@@ -92,6 +92,7 @@ func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Origin.Index)
 	o = msgp.AppendUint64(o, uint64(z.Outgoing))
 	o = msgp.AppendUint64(o, uint64(z.Incoming))
+	o = msgp.AppendBool(o, z.IsConfirmed)
 	return
 }
 
@@ -239,6 +240,14 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsConfirmed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsConfirmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -257,7 +266,7 @@ func (z *Descriptor) Msgsize() (s int) {
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
-	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -48,6 +48,9 @@ type Descriptor struct {
 	// Outgoing and Incoming are zero unless the configuration is joint (joint.go).
 	Outgoing ReplicaID
 	Incoming ReplicaID
+	// IsConfirmed means that the last change of Replicas kept the number of voters, so that no configuration with
+	// another number can still form a quorum. It is false before version 5.
+	IsConfirmed bool
 }
 
 // Counters summarize a shard's contents. Their sum over all shards of a kind is exact; a split
