@@ -56,3 +56,5 @@ This is not built, because shards have five voters. A read asks a majority, but 
 and two of five followers. That is unsafe right after a change of the members. A candidate whose configuration is one change old, with five or seven
 voters, can win without any of those three. The leader would first have to commit an entry that it proposed after it had applied the change. Each possible
 winner then has that entry and its commit index, and Raft lets it campaign only once it has applied the change too.
+
+Shards now have six voters, and that condition turned out not to suffice: [a copied disk defeats two witnesses](six-voters.md#two-witnesses-are-unsafe).

@@ -36,14 +36,14 @@ func TestShardsSplitSpreadSettleAndMerge(t *testing.T) {
 		directory := first.Mirror.ListDirectory()
 		replicaCounts, leaderCounts := map[core.NodeID]int{}, map[core.NodeID]int{}
 		for _, entry := range directory {
-			require.Equal(t, 5, entry.Descriptor.CountVoters())
+			require.Equal(t, 6, entry.Descriptor.CountVoters())
 			leaderCounts[entry.Leader]++
 			for _, replica := range entry.Descriptor.Replicas {
 				replicaCounts[replica.Node]++
 			}
 		}
 		for _, member := range cluster.Nodes {
-			require.InDelta(t, float64(len(directory))*5/7, replicaCounts[member.ID()], 1.5)
+			require.InDelta(t, float64(len(directory))*6/7, replicaCounts[member.ID()], 1.5)
 			require.InDelta(t, float64(len(directory))/7, leaderCounts[member.ID()], 2)
 		}
 		time.Sleep(2 * time.Minute)

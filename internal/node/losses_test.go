@@ -144,7 +144,7 @@ func TestRecoveryRestoresControlFromAMirror(t *testing.T) {
 
 func TestRecoveryKeepsARevocationThatOnlyAMirrorHas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.Start(t, 4)
+		cluster := nodetest.Start(t, 5)
 		time.Sleep(5 * time.Minute)
 		token, voters := cluster.CreateToken(cluster.RootToken.Grants), listVoterIndexes(t, cluster, shard.Control)
 		time.Sleep(5 * time.Second)

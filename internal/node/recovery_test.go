@@ -86,7 +86,7 @@ func TestForcedRecoveryWaitsForGrowingLogs(t *testing.T) {
 func TestForcedRecoveryAsksAVoterThatALaggingSurvivorLacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var namespaceLeader atomic.Pointer[multiraft.Leader]
-		cluster := nodetest.Start(t, 4, func(config *node.Config) {
+		cluster := nodetest.Start(t, 5, func(config *node.Config) {
 			config.Shard.Tasks = []multiraft.Task{func(_ context.Context, leader *multiraft.Leader) {
 				if leader.GetStatus().Descriptor.Kind == shard.Namespace {
 					namespaceLeader.Store(leader)

@@ -36,7 +36,7 @@ func (b syncBlocker) Call(ctx context.Context, address string, request []byte) (
 func TestStaleCoordinatorDoesNotCountOnALostNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var staleAddress atomic.Value
-		cluster := nodetest.Start(t, 5, func(config *node.Config) {
+		cluster := nodetest.Start(t, 6, func(config *node.Config) {
 			config.Transport = syncBlocker{
 				config.Transport, func() bool { return staleAddress.Load() == config.Address },
 			}

@@ -25,15 +25,17 @@ func TestStatusNamesTheHostThatSlowSavesWaitFor(t *testing.T) {
 		const pause = 80 * time.Millisecond
 		cluster := nodetest.Start(t, 4, nodetest.WithVersion(core.Version4))
 		time.Sleep(time.Minute)
-		entry := cluster.Nodes[0].Mirror.GetDirectoryEntry(shard.Namespace, "")
-		hotIndex := slices.IndexFunc(cluster.Nodes, func(member *node.Node) bool { return member.ID() == entry.Leader })
-		client := newCaller(t, cluster.Nodes[(hotIndex+1)%4], cluster.RootToken, slog.DiscardHandler)
+		client := newCaller(t, cluster.Nodes[0], cluster.RootToken, slog.DiscardHandler)
 		fetchStatus := func() (status schema.Status) {
 			require.NoError(t, json.Unmarshal([]byte(client.requireSuccess("GET /v1/status", "")), &status))
 			return status
 		}
 		require.Nil(t, fetchStatus().Load)
 		cluster.RaiseVersion()
+		time.Sleep(time.Minute) // The shards get their fourth voters.
+		entry := cluster.Nodes[0].Mirror.GetDirectoryEntry(shard.Namespace, "")
+		hotIndex := slices.IndexFunc(cluster.Nodes, func(member *node.Node) bool { return member.ID() == entry.Leader })
+		client = newCaller(t, cluster.Nodes[(hotIndex+1)%4], cluster.RootToken, slog.DiscardHandler)
 
 		for index := range 100 { // An empty file needs only the namespace.
 			cluster.Network.Pause(cluster.Addresses[hotIndex])

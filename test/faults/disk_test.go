@@ -18,11 +18,13 @@ import (
 
 const reserveBytes = 16 << 20
 
+var restartWithEmptyDiskFault = fault{"kill all with one empty disk", func(h *harness) { h.eraseDisk(true) }}
+
 var diskFaults = []fault{
 	{"old disk", func(h *harness) { h.restoreOldDisk(false) }},
 	{"empty disk", func(h *harness) { h.eraseDisk(false) }},
 	{"kill all with one old disk", func(h *harness) { h.restoreOldDisk(true) }},
-	{"kill all with one empty disk", func(h *harness) { h.eraseDisk(true) }},
+	restartWithEmptyDiskFault,
 	{"bit rot", (*harness).corruptReplica},
 	{"disk full up to the reserve", (*harness).fillDisk},
 	{"disk full to the last byte", func(h *harness) {
@@ -64,8 +66,8 @@ func (h *harness) restoreOldDisk(killsAll bool) {
 func (h *harness) eraseDisk(killsAll bool) {
 	victim := h.chooseVictim()
 	previousID := victim.GetReport().Node
-	// With fewer than 5 voters, a restarted one needs the reports of all others.
-	needsOperator := killsAll && !hasVoterCount(5)(h.WaitUntilHealthy())
+	// With 3 voters, a restarted one needs the reports of all others.
+	needsOperator := killsAll && !hasVoterCount(4)(h.WaitUntilHealthy())
 	h.killForDiskLoss(victim, killsAll)
 	victim.EraseDisk()
 	h.StartNodes()

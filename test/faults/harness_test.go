@@ -34,8 +34,9 @@ const (
 	splitRows = 400
 	// busiestPath is in the namespace shard that takes most of the load.
 	busiestPath = workload.Prefix + "shared/~"
-	// largeClusterHosts is the host count from which shards have 5 voters.
-	largeClusterHosts = 6
+	// largeClusterHosts is the host count from which shards have 5 voters, or 6 with a further host.
+	largeClusterHosts = 5
+	maxVoterCount     = 6
 )
 
 // TestMain raises the default parallelism, because these tests mostly wait for timeouts.
@@ -82,9 +83,7 @@ func startConfiguredHarness(t *testing.T, seed uint64, config testcluster.Config
 		},
 	}
 	cluster := testcluster.Start(t, config)
-	if config.NodeCount >= largeClusterHosts {
-		cluster.WaitForStatus(hasVoterCount(5))
-	}
+	cluster.WaitForStatus(hasVoterCount(min(len(cluster.Nodes), maxVoterCount)))
 	load := workload.Start(t, workload.Config{
 		Endpoints: cluster.ListEndpoints(), Seed: seed, Delay: *loadDelay, LogDirectory: cluster.Directory,
 		ChecksCopies: true,
@@ -122,18 +121,20 @@ func (h *harness) findNodes(ids []string) []*testcluster.Node {
 	})
 }
 
-// listVoters returns the 3 or 5 voters of the control shard or of a namespace shard, in random order.
+// listVoters returns the voters of the control shard or of a namespace shard, in random order.
 func (h *harness) listVoters(kind shard.Kind, path string) []*testcluster.Node {
-	var ids []string
+	var found schema.Shard
 	h.WaitForStatus(func(status schema.Status) bool {
 		for _, described := range status.Shards {
 			if described.Kind == kind.String() && described.Start <= path {
-				ids = described.Voters
+				found = described
 			}
 		}
-		return len(ids)%2 == 1 // a shard has one more voter while a replica moves
+		// The survival of a zone's loss can take fewer voters than there are hosts.
+		isComplete := status.ZoneCount > 2 || len(found.Voters) == min(len(h.Nodes), maxVoterCount)
+		return isComplete && len(found.Learners) == 0
 	})
-	voters := h.findNodes(ids)
+	voters := h.findNodes(found.Voters)
 	h.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	return voters
 }
@@ -222,10 +223,19 @@ func TestFaults(t *testing.T) {
 	})
 }
 
-// TestFiveVoters repeats the faults of node identity, because here a handshake can omit a voter.
+// TestFiveVoters repeats the faults of node identity, because here two quorums can share only one voter, and a handshake
+// can omit one. A dead voter and a paused one also leave a quorum.
 func TestFiveVoters(t *testing.T) {
 	t.Parallel()
-	runGroups(t, largeClusterHosts, map[string][]fault{"address": addressFaults, "twin": twinFaults})
+	runGroups(t, largeClusterHosts, map[string][]fault{
+		"address": addressFaults, "twin": twinFaults, "control": {deadVoterFault},
+	})
+}
+
+// TestThreeVoters needs an operator, because a restarted voter waits for the reports of both others.
+func TestThreeVoters(t *testing.T) {
+	t.Parallel()
+	runGroups(t, 3, map[string][]fault{"disk": {restartWithEmptyDiskFault}})
 }
 
 func TestRollingRestartFailsNoOperation(t *testing.T) {

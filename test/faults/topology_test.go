@@ -17,9 +17,10 @@ import (
 var topologyFaults = []fault{
 	{"drain, remove and join", (*harness).replaceNode},
 	{"split and merge", (*harness).splitAndMerge},
-	{"dead voter under a pausing control leader", func(h *harness) { h.pauseControlLeaders(true) }},
-	{"dead host under a pausing control leader", func(h *harness) { h.pauseControlLeaders(false) }},
+	deadVoterFault,
 }
+
+var deadVoterFault = fault{"dead voter under a pausing control leader", (*harness).pauseControlLeaders}
 
 func (h *harness) replaceNode() {
 	victim := h.chooseVictim()
@@ -41,15 +42,11 @@ func (h *harness) restartNode(node *testcluster.Node) {
 }
 
 // pauseControlLeaders requires that a host is found dead although no control leader runs for a whole
-// dead timeout. The leaders get four times that in total. With killsVoter and 3 voters, no other
+// dead timeout. The leaders get four times that in total. With fewer than 5 voters, no other
 // leader is elected during a pause.
-func (h *harness) pauseControlLeaders(killsVoter bool) {
+func (h *harness) pauseControlLeaders() {
 	const pauseDuration, maxPauseCount = 4 * time.Second, 8
-	voters := h.listVoters(shard.Control, "")
-	victim := voters[0]
-	if !killsVoter {
-		victim = h.chooseOtherNode(voters...)
-	}
+	victim := h.listVoters(shard.Control, "")[0]
 	victim.Kill()
 	for pauseCount := 0; ; pauseCount++ {
 		require.Less(h.t, pauseCount, maxPauseCount, "%s is not recorded as dead", victim.Name)

@@ -17,7 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
-// The number of voters of a shard, if the cluster has that many hosts.
+// The least number of voters of a shard, if the cluster has that many hosts. voter_count.go adds to it.
 const (
 	SmallClusterVoters = 3
 	largeClusterVoters = 5
@@ -36,7 +36,7 @@ type Thresholds struct {
 	SplitRows int64
 	// SplitRate is the number of operations per second above which a shard splits even if its node is not hot.
 	SplitRate float64
-	// LargeClusterHosts is the host count from which shards have 5 voters.
+	// LargeClusterHosts is the host count from which shards survive the loss of two hosts.
 	LargeClusterHosts int
 	// CheckInterval is the period of the checks for a split by size and for a merge (10 s).
 	CheckInterval time.Duration

@@ -2,6 +2,7 @@ package balance
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -19,6 +20,7 @@ const (
 	groupChoiceCount = 16
 	// maxLoadPercent is the replica count of a node, relative to the mean, above which its shards relocate.
 	maxLoadPercent = 125
+	loadExponent   = 8
 )
 
 // newVoterRings returns nil below minGroupedHostCount active hosts.
@@ -61,13 +63,14 @@ func (p *planInput) chooseGroup(replicas []core.Member, size int) []*core.Member
 }
 
 // chooseDestination returns a group to which all voters should move, or nil. That needs a voter above maxLoadPercent,
-// and a group whose load, even with this shard, is at most that of voters without it. The load is the sum of the
-// squared counts, so that one full node outweighs light neighbors. The sum of their cubes falls, so relocations end.
+// and a group whose load, even with this shard, is at most that of voters without it. The load is the sum of
+// weighCount. The sum of the next higher powers falls, so relocations end.
 func (p *planInput) chooseDestination(voters []core.Member) *ring.Start {
-	var originLoad, maxCount int
+	var originLoad float64
+	var maxCount int
 	for _, voter := range voters {
 		count := p.competingCounts[voter.ID] - p.movingCounts[voter.ID]
-		originLoad, maxCount = originLoad+count*count, max(maxCount, count)
+		originLoad, maxCount = originLoad+weighCount(count), max(maxCount, count)
 	}
 	competingSum, nodeCount := p.sumCounts(p.competingCounts)
 	if 100*maxCount*nodeCount <= maxLoadPercent*competingSum {
@@ -75,17 +78,17 @@ func (p *planInput) chooseDestination(voters []core.Member) *ring.Start {
 	}
 	random := rand.New(rand.NewPCG(uint64(p.descriptor.ID), p.descriptor.Generation))
 	var destination *ring.Start
-	var bestRank []int
+	var bestRank []float64
 	for range groupChoiceCount {
 		start := ring.Start{Position: random.Uint64()}
-		var competingLoad, load int
+		var competingLoad, load float64
 		isUsable := true
 		for _, member := range p.fillGroup(start, len(voters)) {
 			count := p.competingCounts[member.ID] + 1
-			competingLoad, load = competingLoad+count*count, load+p.replicaCounts[member.ID]
+			competingLoad, load = competingLoad+weighCount(count), load+float64(p.replicaCounts[member.ID])
 			isUsable = isUsable && member.AcceptsReplicas() && !isFull(*member) && member.ID != p.avoided
 		}
-		groupRank := []int{competingLoad, load}
+		groupRank := []float64{competingLoad, load}
 		isBest := destination == nil || slices.Compare(groupRank, bestRank) < 0
 		if isBest && isUsable && competingLoad <= originLoad {
 			destination, bestRank = &start, groupRank
@@ -93,6 +96,9 @@ func (p *planInput) chooseDestination(voters []core.Member) *ring.Start {
 	}
 	return destination
 }
+
+// weighCount lets one full node outweigh the light ones of its group.
+func weighCount(count int) float64 { return math.Pow(float64(count), loadExponent) }
 
 // sumCounts covers the nodes that accept replicas.
 func (p *planInput) sumCounts(counts map[core.NodeID]int) (sum, nodeCount int) {

@@ -67,7 +67,7 @@ func TestVotersStayInGroupsThroughAFailure(t *testing.T) {
 			require.True(t, p.isInGroup(p.members[node]))
 			zoneCounts[p.members[node].Zone]++
 		}
-		require.Equal(t, []int{1, 2, 2}, slices.Sorted(maps.Values(zoneCounts)))
+		require.Equal(t, []int{2, 2, 2}, slices.Sorted(maps.Values(zoneCounts)))
 	}
 }
 

@@ -2,7 +2,6 @@ package balance
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -30,6 +29,8 @@ const (
 	// swapVoter replaces the voter on action.node by the learner.
 	swapVoter
 	removeReplica
+	// confirmVoters lets the voters restart with the reports of half of them. action.node is any voter but the leader.
+	confirmVoters
 	transferLeadership
 )
 
@@ -64,6 +65,10 @@ type planInput struct {
 	// avoided is the node of the last stuck learner.
 	avoided           core.NodeID
 	largeClusterHosts int
+	// allowsEvenVoters is false before version 5.
+	allowsEvenVoters bool
+	// isGrowing means that the next action adds a voter beyond the minimum. planAction sets it.
+	isGrowing bool
 	// rings is nil in a cluster that is too small for placement groups.
 	rings *ring.Set
 	// group holds the nodes that the voters move to, or is empty without rings. planAction sets it.
@@ -95,7 +100,11 @@ func (p *planInput) planAction() action {
 	if p.descriptor.IsJoint() {
 		return p.planDeparture(voters, p.descriptor.GetOutgoingVoter().Node)
 	}
-	target := p.computeVoterTarget(len(voters))
+	minimum := p.computeMinVoterCount(len(voters))
+	target := p.computeVoterTarget(minimum)
+	if hasSuccessor && len(voters) == target && p.isEvenTarget(target) && !p.descriptor.IsConfirmed {
+		return action{operation: confirmVoters, node: successor}
+	}
 	kept := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.NeedsReplacement() })
 	p.group = p.chooseGroup(slices.Concat(kept, learners), target)
 	if len(learners) > 0 {
@@ -104,6 +113,9 @@ func (p *planInput) planAction() action {
 	p.meanCounts = p.computeMeanCounts()
 	candidate, hasCandidate := p.chooseCandidate(kept, voters)
 	switch isShort := countHosts(kept) < target; {
+	case isShort && hasCandidate && len(voters) >= minimum && countHosts(kept) == len(voters):
+		p.isGrowing = true
+		return action{operation: addLearner, node: candidate.ID, isOptional: true}
 	case isShort && hasCandidate:
 		return action{operation: addLearner, node: candidate.ID}
 	case isShort:
@@ -138,9 +150,10 @@ func (p *planInput) planLearner(learner core.Member, voters []core.Member, targe
 	case p.isCurrent[learner.ID] && learner.Role == core.Active:
 		// A promotion may enlarge the quorum, so a voter that is gone leaves first. A dead one may return, and stays.
 		next := action{operation: promoteLearner, node: learner.ID}
+		keepsCount := len(voters) == target && p.isEvenTarget(target)
 		for _, voter := range voters {
 			switch isGone := voter.Role == core.Removed && voter.ID != p.leader; {
-			case isGone:
+			case isGone && !keepsCount:
 			case voter.Host != learner.Host:
 				continue
 			case len(voters) == 1: // the host of one of the two has changed
@@ -153,7 +166,7 @@ func (p *planInput) planLearner(learner core.Member, voters []core.Member, targe
 			}
 		}
 		if next.operation == promoteLearner && len(voters) >= target {
-			return p.planReplacement(learner, voters)
+			return p.planReplacement(learner, voters, keepsCount)
 		}
 		return next
 	case p.isLearnerStuck || !learner.AcceptsReplicas():
@@ -163,13 +176,18 @@ func (p *planInput) planLearner(learner core.Member, voters []core.Member, targe
 }
 
 // planReplacement swaps a voter that moves within one of several zones. After a promotion, the loss of that zone would
-// take a further vote, and a new leader might remove a voter of another zone.
-func (p *planInput) planReplacement(learner core.Member, voters []core.Member) action {
+// take a further vote, and a new leader might remove a voter of another zone. With keepsCount it swaps any voter, so
+// that the descriptor stays confirmed.
+func (p *planInput) planReplacement(learner core.Member, voters []core.Member, keepsCount bool) action {
 	switch displaced := p.chooseWorstVoter(append(slices.Clone(voters), learner)); {
 	case p.mayCatchUp(displaced):
 		return action{operation: wait}
 	case displaced.ID != learner.ID && displaced.Zone == learner.Zone && countSameZone(voters, learner) < len(voters):
 		coverage.Mark("voter moved within a zone")
+		return action{operation: swapVoter, node: displaced.ID}
+	case keepsCount && displaced.ID == learner.ID:
+		return action{operation: removeReplica, node: learner.ID}
+	case keepsCount:
 		return action{operation: swapVoter, node: displaced.ID}
 	}
 	return action{operation: promoteLearner, node: learner.ID}
@@ -205,23 +223,6 @@ func (p *planInput) planDeparture(voters []core.Member, removed core.NodeID) act
 	return action{operation: wait}
 }
 
-// computeVoterTarget never returns less than 2, because a shard with one voter takes no writes. A
-// shard keeps 5 voters until the cluster is over a quarter smaller than the size that called for them.
-// Dead hosts never reduce it below 3: a dead voter costs a shard of 3 nothing, and may return.
-func (p *planInput) computeVoterTarget(voterCount int) int {
-	members, target := maps.Values(p.members), SmallClusterVoters
-	hostCount := core.CountHosts(members, max(p.largeClusterHosts, largeClusterVoters), func(member core.Member) bool {
-		return !member.NeedsReplacement()
-	})
-	activeCount := core.CountHosts(members, SmallClusterVoters, func(member core.Member) bool {
-		return member.Role == core.Active
-	})
-	if hostCount >= p.largeClusterHosts || (voterCount >= largeClusterVoters && 4*hostCount >= 3*p.largeClusterHosts) {
-		target = largeClusterVoters
-	}
-	return max(min(target, hostCount), activeCount, 2)
-}
-
 func (p *planInput) computeMeanCounts() map[string]int {
 	means, nodeCounts := map[string]int{}, map[string]int{}
 	for _, member := range p.members {
@@ -242,7 +243,8 @@ func (p *planInput) getLoad(member core.Member) int {
 }
 
 // chooseCandidate returns the best node for a new replica, on a host that none of kept is on. It avoids the hosts of
-// the other voters that run, because a move within a host needs a joint configuration.
+// the other voters that run, because a move within a host needs a joint configuration. A relocation reaches the
+// leader's zone last, because a candidate there may displace the leader.
 func (p *planInput) chooseCandidate(kept, voters []core.Member) (core.Member, bool) {
 	running := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return !p.isAvailable(voter) })
 	var candidates []core.Member
@@ -258,7 +260,8 @@ func (p *planInput) chooseCandidate(kept, voters []core.Member) (core.Member, bo
 	return slices.MinFunc(candidates, p.compareBy(func(member core.Member) rank {
 		return rank{
 			toInt(member.ID == p.avoided), countSameHost(running, member), toInt(isFull(member)),
-			toInt(!p.isInGroup(member)), countSameZone(kept, member), p.getLoad(member),
+			toInt(!p.isInGroup(member)), countSameZone(kept, member),
+			toInt(p.destination != nil && member.Zone == p.members[p.leader].Zone), p.getLoad(member),
 		}
 	})), true
 }

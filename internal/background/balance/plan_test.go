@@ -18,6 +18,7 @@ import (
 // parsePlanInput reads the attributes of nodes 1, 2 and so on, separated by commas. Node 1 leads.
 func parsePlanInput(t *testing.T, text string) *planInput {
 	p := newPlanInput(shard.Descriptor{ID: 1, Kind: shard.Index})
+	p.allowsEvenVoters = false
 	for index, attributes := range strings.Split(text, ",") {
 		id := core.NodeID(index + 1)
 		member := core.Member{ID: id, Host: fmt.Sprint(index + 1)}
@@ -51,6 +52,8 @@ func parsePlanInput(t *testing.T, text string) *planInput {
 				p.leaderCounts[id]++
 			case "avoided":
 				p.avoided = id
+			case "full":
+				member.Space.IsReserveLow = true
 			case "unpublished":
 				p.mayRebalance = false
 			default:
@@ -64,7 +67,7 @@ func parsePlanInput(t *testing.T, text string) *planInput {
 
 func newPlanInput(descriptor shard.Descriptor) *planInput {
 	return &planInput{
-		descriptor: descriptor, leader: 1, mayRebalance: true, largeClusterHosts: 7,
+		descriptor: descriptor, leader: 1, mayRebalance: true, largeClusterHosts: 7, allowsEvenVoters: true,
 		members: map[core.NodeID]core.Member{}, isCurrent: map[core.NodeID]bool{},
 		replicaCounts: map[core.NodeID]int{}, leaderCounts: map[core.NodeID]int{},
 	}
@@ -159,7 +162,9 @@ func TestPlansConverge(t *testing.T) {
 				zones[cluster.members[replica.Node].Zone] = true
 			}
 			require.Len(t, zones, zoneCount, "seed %d", seed)
-			require.Equal(t, 3+2*toInt(nodeCount >= 7), p.descriptor.CountVoters(), "seed %d", seed)
+			expectedCount := min(nodeCount, 4+2*toInt(nodeCount >= 7 || zoneCount == 3))
+			require.Equal(t, expectedCount, p.descriptor.CountVoters(), "seed %d", seed)
+			require.True(t, p.descriptor.IsConfirmed || expectedCount == 3, "seed %d", seed)
 		}
 	}
 }
@@ -174,7 +179,7 @@ func (p *planInput) addToCounts(delta int) {
 func (p *planInput) applyNextAction() bool {
 	p.addToCounts(-1)
 	defer p.addToCounts(1)
-	next := p.planAction()
+	next, voterCount := p.planAction(), p.descriptor.CountVoters()
 	others := slices.DeleteFunc(slices.Clone(p.descriptor.Replicas), func(replica shard.Replica) bool {
 		return replica.Node == next.node
 	})
@@ -196,6 +201,9 @@ func (p *planInput) applyNextAction() bool {
 		p.descriptor.Replicas, p.descriptor.Outgoing, p.descriptor.Incoming = others, 0, 0
 	case transferLeadership:
 		p.leader, p.destination = next.node, nil
+	}
+	if next.operation != none && next.operation != transferLeadership {
+		p.descriptor.IsConfirmed = p.descriptor.CountVoters() == voterCount
 	}
 	return next.operation != none
 }

@@ -44,8 +44,8 @@ func TestFewVotersMoveWhenAllShardsSplit(t *testing.T) {
 		shards = append(shards, p.splitShard(random))
 	}
 	moveCount := settleShards(t, shards, func(*planInput) {})
-	require.Less(t, moveCount, len(shards), "fewer than two of the five voters of each right half")
-	mean := len(shards) * largeClusterVoters / minGroupedHostCount
+	require.Less(t, moveCount, len(shards), "fewer than two of the six voters of each right half")
+	mean := len(shards) * (largeClusterVoters + 1) / minGroupedHostCount
 	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(shards[0].replicaCounts))), 2*mean)
 }
 

@@ -62,9 +62,10 @@ type task struct {
 
 // planVersion identifies everything whose change can give a balanced shard something to do.
 type planVersion struct {
-	mirrorChanged <-chan struct{}
-	generation    uint64
-	isBusy        bool
+	mirrorChanged    <-chan struct{}
+	generation       uint64
+	isBusy           bool
+	allowsEvenVoters bool
 }
 
 // startMeasurement schedules the next check on a tick, at least half an interval from now.
@@ -95,7 +96,9 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 		t.leader.LogFailure(ctx, "split or merge", t.resizeShard(ctx))
 	}
 	summary, untilCheck := t.balancer.getSummary(), time.Until(t.checkAt)
-	version := planVersion{summary.mirrorChanged, t.leader.GetStatus().Descriptor.Generation, t.resizer.isBusy}
+	version := planVersion{
+		summary.mirrorChanged, t.leader.GetStatus().Descriptor.Generation, t.resizer.isBusy, t.balancer.allowsEvenVoters(),
+	}
 	if version == t.settledVersion {
 		return untilCheck
 	}
@@ -143,7 +146,7 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 // computeMoveDelay returns the time until next is due. Each new target and each check draws a new
 // delay. Moves that were planned for many targets would otherwise all go to the last that remains.
 func (t *task) computeMoveDelay(current *planInput, next action, shardCount int) time.Duration {
-	if current.isZoneMove(next) {
+	if current.isGrowing || current.isZoneMove(next) {
 		return t.zoneMove.computeDelay(current.computeZoneMoveWindow(next, shardCount))
 	}
 	t.zoneMove = zoneMoveSchedule{}
@@ -173,7 +176,7 @@ func (t *task) buildPlanInput(ctx context.Context, summary *mirrorSummary) (*pla
 	observed := &planInput{
 		descriptor: descriptor, leader: status.Leader, largeClusterHosts: t.LargeClusterHosts,
 		members: summary.members, rings: summary.rings, destination: t.destination, isCurrent: map[core.NodeID]bool{},
-		mayRebalance: isPublished && !status.IsFrozen,
+		mayRebalance: isPublished && !status.IsFrozen, allowsEvenVoters: t.balancer.allowsEvenVoters(),
 		isLearnerStuck: descriptor.CountVoters() < len(descriptor.Replicas) &&
 			time.Since(t.changedAt) > t.LearnerTimeout,
 	}
@@ -228,6 +231,8 @@ func (t *task) executeAction(ctx context.Context, descriptor *shard.Descriptor, 
 	case swapVoter:
 		index := slices.IndexFunc(descriptor.Replicas, func(member shard.Replica) bool { return member.IsLearner })
 		return t.leader.SwapVoter(ctx, descriptor.Generation, replica, descriptor.Replicas[index])
+	case confirmVoters:
+		return t.leader.ConfirmVoters(ctx, descriptor.Generation, replica)
 	case removeReplica:
 		return t.leader.RemoveReplica(ctx, descriptor.Generation, replica)
 	default:

@@ -7,7 +7,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// zoneMoveSchedule times a move that spreads a shard's voters over the zones. The cluster is unhealthy until
+// zoneMoveSchedule times a move that spreads a shard's voters over the zones, or adds one. The cluster tolerates less until
 // the last of those, so each shard draws its position in the window once, and all are due by its end.
 // See journal/zone-change.md.
 type zoneMoveSchedule struct {

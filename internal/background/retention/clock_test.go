@@ -54,7 +54,10 @@ func TestUncertainTimeOfAWriteOnlyKeepsMore(t *testing.T) {
 // shard are correct.
 func TestSlowReaderRecordsAReadAfterTheAnswerOfASlowShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster, offsets := startWithClockOffsets(t, 4, func(config *node.Config) { config.Balance.SplitRows = 16 })
+		zones := map[string]string{"host-0": "a", "host-1": "b", "host-2": "c", "host-3": "c"} // for three voters
+		cluster, offsets := startWithClockOffsets(t, 4, func(config *node.Config) {
+			config.Balance.SplitRows, config.Zone = 16, zones[config.Host]
+		})
 		reader, keepLastRead := cluster.Nodes[3], volume.KeepLastRead(t.Context())
 		rule := core.Policy{MaxAge: 10 * time.Minute, IsSinceRead: true}
 		setRule(t, reader, rule)

@@ -61,7 +61,7 @@ func (c frameCounter) Send(address string, message []byte) {
 	c.Transport.Send(address, message)
 }
 
-// workMeter is a cluster of four nodes, with three voters for each shard.
+// workMeter is a cluster of four nodes, each a voter of every shard.
 type workMeter struct {
 	testCluster
 	frameCount *atomic.Int64
@@ -146,25 +146,25 @@ func TestWorkOfSingleRequests(t *testing.T) {
 				}
 			})
 		}
-		requireWork("new", workCounts{21, 10.35, 9, 2, 11.6, 22, 920}, func(index int) {
+		requireWork("new", workCounts{28, 14.4, 11, 2, 15.6, 24, 1120}, func(index int) {
 			m.putFile(index, formatWorkPath("new", index), formatWorkContent(index))
 		})
-		requireWork("duplicate", workCounts{12, 5.3, 7, 1, 7.5, 17.5, 590}, func(index int) {
+		requireWork("duplicate", workCounts{16, 7.35, 9, 1, 9.5, 19, 680}, func(index int) {
 			m.putFile(index, formatWorkPath("duplicate", index), formatWorkContent(index))
 		})
 		// The duplicates have the popularity of the workload small-duplicate.
 		popularity := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, fileCount/20)
-		requireWork("70% duplicates", workCounts{12.9, 6.8, 5, 1.3, 8.8, 18, 730}, func(index int) {
+		requireWork("70% duplicates", workCounts{17.2, 9.5, 6.4, 1.3, 11.2, 20, 850}, func(index int) {
 			contentIndex := fileCount + index
 			if index%10 < 7 {
 				contentIndex = int(popularity.Uint64())
 			}
 			m.putFile(index, formatWorkPath("mixed", index), formatWorkContent(contentIndex))
 		})
-		requireWork("read", workCounts{0, 0.05, 2, 0, 3.2, 6.5, 230}, func(index int) {
+		requireWork("read", workCounts{0, 0.05, 2, 0, 4.7, 9, 260}, func(index int) {
 			m.requireContent(index, formatWorkPath("duplicate", index), formatWorkContent(index))
 		})
-		requireWork("delete", workCounts{12, 5.3, 10, 1, 4.4, 12, 420}, func(index int) {
+		requireWork("delete", workCounts{16, 7.3, 13, 1, 6.3, 12, 490}, func(index int) {
 			m.deleteFile(formatWorkPath("duplicate", index))
 		})
 	})
@@ -188,11 +188,11 @@ func TestWorkOfBatches(t *testing.T) {
 				}
 			})
 		}
-		expected := workCounts{21, 0.39, 9, 0.07, 0.6, 0.9, 330}
+		expected := workCounts{28, 0.48, 11, 0.07, 0.64, 0.9, 380}
 		requireWork("new", "new", expected, func(batch []volume.BufferedPut) {
 			m.requireSaved(coordinator.PutAll(t.Context(), batch))
 		})
-		expected = workCounts{12, 0.2, 7.2, 0.03, 0.3, 0.6, 190}
+		expected = workCounts{16, 0.26, 9.2, 0.04, 0.36, 0.6, 220}
 		requireWork("duplicate", "duplicate", expected, func(batch []volume.BufferedPut) {
 			m.requireSaved(coordinator.LinkAll(t.Context(), listLinks(batch)))
 		})
@@ -200,7 +200,7 @@ func TestWorkOfBatches(t *testing.T) {
 		requireWork("read", "duplicate", expected, func(batch []volume.BufferedPut) {
 			m.requireTree(3, batch, false)
 		})
-		expected = workCounts{15, 0.12, 10, 0.02, 0.1, 0.2, 130}
+		expected = workCounts{20, 0.17, 13, 0.02, 0.2, 0.3, 170}
 		requireWork("delete", "duplicate", expected, func(batch []volume.BufferedPut) {
 			requests := make([]volume.DeleteRequest, len(batch))
 			for index := range batch {

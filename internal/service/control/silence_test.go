@@ -16,7 +16,7 @@ import (
 
 func TestSilenceAccumulatesAcrossControlLeaders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.Start(t, 4, func(config *node.Config) { config.DeadTimeout = 30 * time.Second })
+		cluster := nodetest.Start(t, 5, func(config *node.Config) { config.DeadTimeout = 30 * time.Second })
 		time.Sleep(30 * time.Second)
 		descriptor, _ := cluster.Nodes[0].Router.Map().Lookup(shard.Control, "")
 		stopped := slices.IndexFunc(cluster.Nodes, func(member *node.Node) bool {

@@ -21,7 +21,7 @@ import (
 
 func TestAbandonedSaveHoldsItsQuotaUntilItCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.Start(t, 4)
+		cluster := nodetest.Start(t, 5)
 		setQuota(t, cluster.Nodes[0], "team/", 100)
 		require.NoError(t, saveBytes(t, cluster.Nodes[0], "original", 60))
 		time.Sleep(time.Minute) // The replicas settle, and the collector's node learns of the quota.

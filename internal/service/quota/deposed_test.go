@@ -23,7 +23,7 @@ import (
 // The guard polls through a node that still reaches the old leader, as a collector does for another shard.
 func TestDeposedLeaderReleasesNoBytesOfASave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.Start(t, 4)
+		cluster := nodetest.Start(t, 5)
 		setQuota(t, cluster.Nodes[0], "team/", 100)
 		time.Sleep(time.Minute) // The replicas settle, and the collector's node learns of the quota.
 		leader := findNamespaceLeader(cluster)
