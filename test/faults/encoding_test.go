@@ -171,16 +171,23 @@ func (f encodingFault) runAtStep(t *testing.T, cluster *testcluster.Cluster, ste
 	e.WaitForBlobBytes(0)
 }
 
+// startConvertingCluster is startCluster for nodes that code every file after its save.
+func startConvertingCluster(t *testing.T) *testcluster.Cluster {
+	return testcluster.Start(t, testcluster.Config{
+		NodeCount: codedHostCount, ServeFlags: []string{"--content-cache=0"}, Faults: &faultinject.Config{DefersCoding: true},
+	})
+}
+
 func TestInterruptedEncoding(t *testing.T) {
 	t.Parallel()
 	if !*isExhaustive {
-		encodingFaults[0].runAtStep(t, startCluster(t, codedHostCount), len(encodingSteps)-1)
+		encodingFaults[0].runAtStep(t, startConvertingCluster(t), len(encodingSteps)-1)
 		return
 	}
 	for _, fault := range encodingFaults {
 		t.Run(fault.name, func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t, codedHostCount)
+			cluster := startConvertingCluster(t)
 			for stepIndex := range encodingSteps {
 				fault.runAtStep(t, cluster, stepIndex)
 			}

@@ -139,6 +139,8 @@ func newContent(seed uint64) Content {
 		size = 0
 	case percentile < 3:
 		size += s3PartSize
+	case percentile < 4: // several stripes, if the cluster codes it in its upload
+		size += 9 << 20
 	case percentile < 7:
 		size += 1 << 20
 	}

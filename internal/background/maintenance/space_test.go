@@ -324,7 +324,7 @@ func TestSingleFullVoterWithoutBlobsGetsNoFurtherMetadata(t *testing.T) {
 
 func TestFailedConversionOfDeletedContentIsForgotten(t *testing.T) {
 	runWithSpace(t, 8, nil, func(t *testing.T, c *spaceCluster) {
-		const size = 8 * spaceBlockSize
+		const size = 3 * spaceBlockSize // Larger content is coded in its upload.
 		isFailing := func(n *node.Node) bool { return n.Repairer.HasFailingRepairs() }
 		c.WaitForBalancedLeaders()
 		_, err := c.saveBody("deleted", io.LimitReader(c.random, size), size)

@@ -58,14 +58,8 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 	if handle != nil {
 		defer handle.startRenewals(ctx, &request.Body, 0)()
 	}
-	stage := v.config.Content.Stage
-	if request.isDigestFirst() || !request.PrefixHash.IsZero() {
-		stage = v.config.Content.StageNew
-	} else if v.newUploads.isExpected() {
-		stage = v.config.Content.StageDirect
-	}
 	span := tracing.StartStep(ctx, "stage")
-	upload, err := stage(ctx, request.Body, request.Size)
+	upload, err := v.stageBody(ctx, request)
 	span.End()
 	if err != nil {
 		return SaveResult{}, err
@@ -91,6 +85,22 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 		request.AmendAttributes(&request.Attributes)
 	}
 	return v.saveUpload(ctx, request, upload, handle != nil || request.HeldClaims[upload.Fingerprint()] != "")
+}
+
+// stageBody stages the body of request as the best evidence suggests: a lookup, a marker, or the node's last uploads.
+func (v *Volume) stageBody(ctx context.Context, request *PutRequest) (*content.Upload, error) {
+	stager, body, size := v.config.Content, request.Body, request.Size
+	switch {
+	case request.isDigestFirst() || !request.PrefixHash.IsZero():
+		return stager.StageNew(ctx, body, size)
+	case size >= minMarkedSize:
+		return stager.StageByPrefix(ctx, body, size, func(prefixHash core.Fingerprint) bool {
+			return v.checkMarkerAbsent(ctx, computeMarkerKey(size, prefixHash)) == nil
+		})
+	case v.newUploads.isExpected():
+		return stager.StageDirect(ctx, body, size)
+	}
+	return stager.Stage(ctx, body, size)
 }
 
 // checkDeclaredHash implements safety rule 8: only the computed hash names new bytes.

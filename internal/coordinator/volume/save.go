@@ -31,7 +31,8 @@ var (
 )
 
 // step is the call that a save needs next. A duplicate goes through stepLookUp, stepProbe and stepLink, and new
-// content through stepLookUp, stepSeal and stepCommit. Either waits for one log write.
+// content through stepLookUp, stepSeal and stepCommit. Either waits for one log write. Content that is coded in its
+// upload waits for two, in stepCommitEncoding and stepLink.
 type step uint8
 
 const (
@@ -40,16 +41,17 @@ const (
 	stepRenew               // get a current epoch to link with, by a log write
 	stepProbe               // have hosts confirm enough blobs to survive the loss of one
 	stepRecheck             // read the entry linearizably, since too few have
-	stepSeal                // make the upload durable on two hosts, and start any third replica
+	stepSeal                // make the upload durable as fragments, or on two hosts with a third to follow
 	stepLink                // write the link
 	stepCommit              // list the sealed blobs in the index, in parallel with stepLink
 
 	// These steps wait for other work. A save takes them alone, so that it delays no other.
-	stepAwaitClaim   // wait for another upload of the content
-	stepAwaitSeal    // wait for another save of this node that seals the content
-	stepAwaitQuota   // wait for a measurement of the usage
-	stepAwaitRepair  // have the index leader copy a replica, before the link
-	stepAwaitListing // have it replace a sealed blob that it refused to list, after the link
+	stepCommitEncoding // list the sealed fragments in the index, before the link
+	stepAwaitClaim     // wait for another upload of the content
+	stepAwaitSeal      // wait for another save of this node that seals the content
+	stepAwaitQuota     // wait for a measurement of the usage
+	stepAwaitRepair    // have the index leader copy a replica, before the link
+	stepAwaitListing   // have it replace a sealed blob that it refused to list, after the link
 	stepCount
 
 	// The remaining values end a save.
@@ -64,7 +66,7 @@ var stepNames = [stepCount]string{
 	stepLookUp: "lookup", stepRefresh: "refresh", stepRenew: "renew", stepProbe: "probe", stepRecheck: "recheck",
 	stepSeal: "seal", stepLink: "link", stepCommit: "commit", stepAwaitClaim: "await_claim",
 	stepAwaitQuota: "await_quota", stepAwaitRepair: "await_repair", stepAwaitListing: "await_listing",
-	stepAwaitSeal: "await_seal",
+	stepAwaitSeal: "await_seal", stepCommitEncoding: "commit",
 }
 
 // byteSource says where a save gets the bytes if they are not stored.
@@ -294,14 +296,29 @@ func (s *save) acceptRecheck(current index.Answer) step {
 		return s.fail(fmt.Errorf("%w: %s has %d replicas and %d fragments, which their hosts have not verified in time",
 			core.ErrUnavailable, s.claim.Fingerprint,
 			len(s.probed.Replicas), len(s.probed.Presence)-len(s.probed.Replicas)))
-	case s.probed.HasMaxReplicas():
+	case s.probed.HasMaxReplicas(), s.needsOneFragment():
 	case s.source == bytesStaged:
-		coverage.Mark("duplicate upload healed its content")
-		return stepSeal
+		return s.healContent()
 	case s.probed.CombinePresence() != core.Present && s.source != bytesUnavailable:
 		return unconfirmed
 	}
 	return stepAwaitRepair
+}
+
+// needsOneFragment reports whether a rebuild, which the save has not tried yet, makes the content durable. That stores
+// far fewer bytes than the replicas of an upload do.
+func (s *save) needsOneFragment() bool {
+	return len(s.entry.Replicas) == 0 && s.probed.CombinePresence() == core.Present && len(s.probed.Unverified) == 0 &&
+		s.runCounts[stepAwaitRepair] == 0
+}
+
+// healContent adds the staged bytes to an entry whose blobs are not durable.
+func (s *save) healContent() step {
+	coverage.Mark("duplicate upload healed its content")
+	if s.entry.Encoding != nil {
+		s.upload.RequireReplicas()
+	}
+	return stepSeal
 }
 
 func (s *save) isUnchanged(current index.Answer) bool {

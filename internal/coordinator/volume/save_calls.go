@@ -44,7 +44,7 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 		if saves[0].isMember {
 			addExtraReplicas(ctx, sealed)
 		}
-		advanceSaves(ctx, v, saves, sealed, (*save).acceptSeal)
+		advanceSaves(ctx, v, saves, sealed, (*save).acceptAnySeal)
 	case stepLink:
 		v.sendLinks(ctx, saves)
 		v.joinCalls(ctx, performed.step, saves)
@@ -124,6 +124,8 @@ func (v *Volume) joinCalls(ctx context.Context, performed step, saves []*save) {
 
 func (s *save) performWait(ctx context.Context) step {
 	switch s.next {
+	case stepCommitEncoding:
+		return s.acceptEncodingCommit(s.index.CommitEncoding(ctx, s.entry.ToContent(s.claim.Fingerprint), s.entry.LinkEpoch))
 	case stepAwaitClaim:
 		return s.acceptLookup(s.index.AwaitClaim(ctx, s.claim, s.claimAnswer))
 	case stepAwaitSeal:
@@ -151,6 +153,9 @@ func (s *save) awaitRepair(ctx context.Context) step {
 	repaired, err := s.index.AwaitRepair(ctx, fingerprint)
 	if err == nil {
 		return s.acceptRepair(repaired)
+	}
+	if s.source == bytesStaged && !s.probed.HasMaxReplicas() && ctx.Err() == nil {
+		return s.healContent()
 	}
 	if !errors.Is(err, core.ErrContentMissing) {
 		return s.fail(refuseUnknown(err))

@@ -1,9 +1,6 @@
 package volume_test
 
 import (
-	"crypto/sha256"
-	"fmt"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,41 +9,40 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
-	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 // With one of three zones down, exactly the k fragments of a read remain.
 func TestDuplicateRebuildsOneFragmentWhileAZoneIsDown(t *testing.T) {
 	const hostCount, zoneCount = 9, 3
-	for _, downTime := range []time.Duration{time.Second, 2 * time.Minute} { // silent hosts, and dead ones
+	for _, test := range []struct {
+		downTime time.Duration // of silent hosts, or of dead ones
+		hasBody  bool
+	}{{time.Second, false}, {2 * time.Minute, false}, {time.Second, true}} {
 		synctest.Test(t, func(t *testing.T) {
-			c := testCluster{t, nodetest.Start(t, hostCount, func(config *node.Config) {
-				var number int
-				_, _ = fmt.Sscan(strings.TrimPrefix(config.Host, "host-"), &number)
-				config.Zone, config.DeadTimeout = fmt.Sprint("zone-", number%zoneCount), 20*time.Second
+			c := testCluster{t, nodetest.Start(t, hostCount, assignThreeZones, func(config *node.Config) {
+				config.DeadTimeout = 20 * time.Second
 			})}
 			data := generateData(2 << 20)
-			lookUpEntry := func() index.Entry {
-				entry, err := index.NewClient(c.Nodes[0].Router).Lookup(t.Context(), sha256.Sum256(data))
-				require.NoError(t, err)
-				return entry
-			}
 			c.putFile(0, "old", data)
 			time.Sleep(2 * time.Minute)
 			c.waitForConvergence()
-			original := lookUpEntry().Encoding.Fragments
+			original := c.lookUpEntry(data).Encoding.Fragments
 			for position := zoneCount - 1; position < hostCount; position += zoneCount {
 				c.Network.Pause(c.Addresses[position])
 			}
-			time.Sleep(downTime)
+			time.Sleep(test.downTime)
 
 			link, start := newLink("new", data), time.Now()
 			link.Claimant = "new"
-			_, err := c.getVolume(0).Link(t.Context(), link)
-			require.NoError(t, err)
+			if test.hasBody {
+				c.putFile(0, "new", data)
+			} else {
+				_, err := c.getVolume(0).Link(t.Context(), link)
+				require.NoError(t, err)
+			}
 			require.Less(t, time.Since(start), 5*time.Second)
-			repaired := lookUpEntry()
+			repaired := c.lookUpEntry(data)
 			require.Empty(t, repaired.Replicas)
 			require.NotEmpty(t, core.SubtractLocations(repaired.Encoding.Fragments, original))
 

@@ -38,11 +38,15 @@ func (r ProbeResult) AcceptUnverified() ProbeResult {
 	return accepted
 }
 
-// NewProbeResult returns content with the answers that getPresence gives.
+// NewProbeResult returns content with the answers that getPresence gives. A placeholder is core.Missing.
 func NewProbeResult(content core.Content, getPresence func(core.Location) core.Presence) ProbeResult {
 	result := ProbeResult{Content: content}
 	for _, location := range content.ListLocations() {
-		result.Presence = append(result.Presence, getPresence(location))
+		presence := core.Missing
+		if !location.IsPlaceholder() {
+			presence = getPresence(location)
+		}
+		result.Presence = append(result.Presence, presence)
 	}
 	return result
 }

@@ -117,6 +117,7 @@ func startService(
 	service := New(Config{
 		Host: self.Host, Store: store, Endpoint: rpc.NewEndpoint(id, peers, members, config.Epochs),
 		Members: members, Logger: config.Logger, CacheBytes: testCacheBytes,
+		DefersCoding: true, // The tests choose the scheme and the hosts of each encoding.
 	})
 	t.Cleanup(func() {
 		service.Close()

@@ -51,6 +51,9 @@ type Config struct {
 	// slower on a node with idle cores (journal/compression-timing.md), so only the simulation sets it,
 	// which would otherwise not reach the background compression of blob files.
 	DefersCompression bool
+	// DefersCoding writes replicas in every save, for a conversion to code later. That costs about three times the CPU time
+	// and the disk writes (journal/inline-coding.md), so only tests set it, to reach the conversion of large content.
+	DefersCoding bool
 }
 
 // Service is the data plane of one node. It is safe for concurrent use.
@@ -70,7 +73,8 @@ func New(config Config) *Service {
 	local.BootID = config.BootID
 	fragments := fragment.NewClient(local)
 	downloads := download.New(local, fragments, config.CacheBytes)
-	uploads := upload.New(local, downloads, config.DefersCompression)
+	uploads := upload.New(local, downloads,
+		upload.Options{DefersCompression: config.DefersCompression, DefersCoding: config.DefersCoding})
 	return &Service{
 		Host:       local,
 		Placer:     local.Placer,

@@ -47,6 +47,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	commitCommand.Handle(machine, lister.applyCommit)
 	commitCommand.FindResult(machine, findCommitResult)
 	commitCommand.AllowSingleVoter(machine) // The link's acquisition stays queued, and lists the same blobs.
+	commitEncodingCommand.Handle(machine, lister.applyCommitEncoding)
 	acquireCommand.Handle(machine, applyAcquire)
 	acquireCommand.FindResult(machine, findAcquireResult)
 	acquireCommand.ImplySuccess(machine)

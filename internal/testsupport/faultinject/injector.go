@@ -30,9 +30,10 @@ const EnvironmentVariable = "DEDUPVOL_FAULTS"
 type Config struct {
 	Socket   string
 	Settings Settings
-	// ScrubInterval and Balance override tunables that have no flag. Zero selects the default.
+	// ScrubInterval, Balance and DefersCoding override tunables that have no flag. Zero selects the default.
 	ScrubInterval time.Duration
 	Balance       balance.Thresholds
+	DefersCoding  bool
 }
 
 // Settings selects the active faults. The zero value is a healthy node.
@@ -124,6 +125,7 @@ func OpenNode(nodeConfig node.Config) (*node.Node, error) {
 		return clock().Add(offset)
 	}
 	nodeConfig.Blob.ScrubInterval, nodeConfig.Balance = config.ScrubInterval, config.Balance
+	nodeConfig.Content.DefersCoding = config.DefersCoding
 	if injector.node, err = node.Open(nodeConfig); err != nil {
 		return nil, err
 	}

@@ -50,21 +50,10 @@ var replicaIdentity = blobIdentity{dataCount: 1}
 
 // isDurable judges by the disks alone, and not by the index.
 func (s *simulation) isDurable(fingerprint core.Fingerprint, start time.Time) bool {
-	var candidates, holders []holder
-	isVictimExcused := s.hasBitRot || !s.lastLossAt.Before(start)
+	var holders []holder
+	candidates, isVictimExcused := s.cloneDisks(start)
 	if isVictimExcused {
 		holders = append(holders, holder{blobs: []blobIdentity{replicaIdentity}})
-	}
-	for _, i := range s.instances {
-		isRemoved := slices.Contains(s.removedNodes, i.disk.node)
-		if i == s.victim && isVictimExcused || i.disk.hasDamagedMetadata || isRemoved {
-			continue
-		}
-		candidate := holder{image: i.disk.files.CrashClone(vfs.CrashCloneCfg{}), node: i.disk.node, machine: i.machine}
-		if i.movedAt.After(start) {
-			candidate.machine = &machine{}
-		}
-		candidates = append(candidates, candidate)
 	}
 	for _, candidate := range candidates {
 		candidate.blobs = s.recoverBlobs(candidate.image, fingerprint)
@@ -73,6 +62,23 @@ func (s *simulation) isDurable(fingerprint core.Fingerprint, start time.Time) bo
 		}
 	}
 	return false
+}
+
+// cloneDisks returns the disks that have not been damaged since start, without their blobs.
+func (s *simulation) cloneDisks(start time.Time) (clones []holder, isVictimExcused bool) {
+	isVictimExcused = s.hasBitRot || !s.lastLossAt.Before(start)
+	for _, i := range s.instances {
+		isRemoved := slices.Contains(s.removedNodes, i.disk.node)
+		if i == s.victim && isVictimExcused || i.disk.hasDamagedMetadata || isRemoved {
+			continue
+		}
+		clone := holder{image: i.disk.files.CrashClone(vfs.CrashCloneCfg{}), node: i.disk.node, machine: i.machine}
+		if i.movedAt.After(start) {
+			clone.machine = &machine{}
+		}
+		clones = append(clones, clone)
+	}
+	return clones, isVictimExcused
 }
 
 // survivesAnyLoss tries both each machine and each node, because a twin has its node on two machines.

@@ -80,7 +80,7 @@ func (s *simulation) checkContent(ctx context.Context, n *node.Node, path core.P
 	return err
 }
 
-// checkEntry requires that an entry lists no removed node, and only blobs that exist.
+// checkEntry requires that an entry lists no removed node, and only placeholders and blobs that exist.
 func (s *simulation) checkEntry(ctx context.Context, client *index.Client, fingerprint core.Fingerprint) error {
 	removedBeforeLookup := s.removedNodes
 	entry, err := client.Lookup(ctx, fingerprint)
@@ -91,7 +91,7 @@ func (s *simulation) checkEntry(ctx context.Context, client *index.Client, finge
 	}
 	for _, i := range s.instances {
 		for _, location := range entry.ListLocations() {
-			if !i.hasLostBlob(location, entry.ToContent(fingerprint)) {
+			if location.IsPlaceholder() || !i.hasLostBlob(location, entry.ToContent(fingerprint)) {
 				continue
 			}
 			if current, _ := client.Lookup(ctx, fingerprint); slices.Contains(current.ListLocations(), location) {

@@ -72,6 +72,8 @@ func drawScenario() *scenario {
 	if drawBool(0.15) { // A large cluster costs several times the CPU.
 		s.initialHostCount = choose(8, 8, 8, 9, 7+rand.IntN(8))
 		s.faults = append(s.faults, fault{"kill or power cut during an encoding", disturbEncoding})
+		s.faults = append(s.faults, fault{"failures during a coded upload", disturbCodedUpload})
+		s.rounds[0] = (*simulation).injectFaultsBesideCodedUploads
 	}
 	if drawBool(0.3) {
 		s.addBulkDisks()
@@ -145,6 +147,7 @@ func drawTunables() (c node.Config) {
 	c.Blob.BlockSize, c.Blob.SegmentSize, c.Blob.ReserveBytes = blockSize, 8*blockSize, 1<<20
 	c.Blob.ScrubInterval = choose(3*time.Second, time.Minute)
 	c.Content.CacheBytes, c.Content.DefersCompression = choose[int64](0, 8<<10), drawBool(0.25)
+	c.Content.DefersCoding = drawBool(0.15)
 	c.Maintenance.ReclaimDelay = choose(0, 0, time.Second)
 	c.Maintenance.AuditInterval = choose(4*time.Second, 24*time.Hour, 24*time.Hour)
 	c.Maintenance.AuditsPerScrub = 8

@@ -17,3 +17,6 @@ func (p *Placer) IsSpread(nodes []core.NodeID) bool {
 	isElsewhere := func(node core.NodeID) bool { return p.GetMember(node).Zone != zone }
 	return !p.getGroups().topology.HasSeveralZones() || slices.ContainsFunc(nodes[1:], isElsewhere)
 }
+
+// GetStreamSize returns the size that a large body of unknown size is assumed to reach.
+func (p *Placer) GetStreamSize() int64 { return p.getGroups().streamSize }

@@ -613,14 +613,15 @@ func (z *uploadCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *uploadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt64(o, z.ExpectedSize)
 	o = msgp.AppendInt(o, z.BlockSize)
 	o = msgp.AppendString(o, z.Account)
 	o = msgp.AppendString(o, z.ExpectedHost)
 	o = msgp.AppendBool(o, z.IsFragment)
 	o = msgp.AppendBool(o, z.IsSmallContent)
+	o = msgp.AppendBool(o, z.IsFromClient)
 	return
 }
 
@@ -681,6 +682,14 @@ func (z *uploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFromClient, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFromClient")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -695,7 +704,7 @@ func (z *uploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *uploadRequest) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Account) + msgp.StringPrefixSize + len(z.ExpectedHost) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Account) + msgp.StringPrefixSize + len(z.ExpectedHost) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

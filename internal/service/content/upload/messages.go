@@ -65,6 +65,8 @@ type uploadRequest struct {
 	IsFragment   bool
 	// IsSmallContent means that the replicas of the fragment's content are small blobs.
 	IsSmallContent bool
+	// IsFromClient means that the fragment is coded from a body that a client is sending. It needs core.Version5.
+	IsFromClient bool
 }
 
 type commandKind uint8

@@ -3,9 +3,7 @@ package upload
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
-	"hash"
 	"slices"
 	"time"
 
@@ -20,11 +18,11 @@ import (
 // compressed in parallel.
 const pipelineBlockCount = sessionQueueLength + 3
 
-// streamBody sends the body to the sessions: one block at a time, until there is memory for a
+// streamBody sends the body to its destination: one block at a time, until there is memory for a
 // pipeline. first is a block that was already read, or nil.
 func (u *Upload) streamBody(ctx context.Context, source *bodyReader, first *buffer.Buffer) (err error) {
-	digest := sha256.New()
-	consume := func(block *buffer.Buffer) error { return u.hashAndStoreBlock(ctx, digest, source.declaredSize, block) }
+	u.hasher = blob.NewContentHasher(source.blockSize)
+	consume := func(block *buffer.Buffer) error { return u.hashAndStoreBlock(ctx, block) }
 	if first != nil {
 		err = consume(first)
 	}
@@ -33,26 +31,28 @@ func (u *Upload) streamBody(ctx context.Context, source *bodyReader, first *buff
 		pipelineCost = min(pipelineCost, source.declaredSize)
 	}
 	for err == nil && !source.isAtEnd {
-		if u.hasPipeline = u.reservation.TryGrow(pipelineCost); u.hasPipeline {
-			err = u.runPipeline(ctx, source, digest)
+		if u.hasPipeline = u.codingCost > 0 || u.reservation.TryGrow(pipelineCost); u.hasPipeline {
+			err = u.runPipeline(ctx, source)
 		} else {
 			u.waitForAppends(ctx)
 			err = u.forwardBlock(ctx, source, consume)
 		}
 	}
-	u.fingerprint, u.size = core.Fingerprint(digest.Sum(nil)), source.size
+	u.fingerprint, u.declaredSize, u.isComplete = u.hasher.GetFingerprint(), u.size, true
 	return err
 }
 
 // runPipeline sends the rest of the body: this goroutine reads, a second hashes, and each session writes.
-func (u *Upload) runPipeline(ctx context.Context, source *bodyReader, digest hash.Hash) error {
+func (u *Upload) runPipeline(ctx context.Context, source *bodyReader) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	blocks, hashed := make(chan *buffer.Buffer, 1), make(chan struct{})
 	go func() {
 		defer close(hashed)
 		for block := range blocks {
-			if err := u.hashAndStoreBlock(ctx, digest, source.declaredSize, block); err != nil {
+			if ctx.Err() != nil {
+				block.Release()
+			} else if err := u.hashAndStoreBlock(ctx, block); err != nil {
 				cancel(err)
 			}
 		}
@@ -84,19 +84,17 @@ func (u *Upload) forwardBlock(ctx context.Context, source *bodyReader, consume f
 	return consume(block)
 }
 
-// hashAndStoreBlock hashes block, passes it to the sessions or to the spool, and releases it.
-func (u *Upload) hashAndStoreBlock(
-	ctx context.Context, digest hash.Hash, declaredSize int64, block *buffer.Buffer,
-) error {
+// hashAndStoreBlock hashes block, passes it to the destination or to the spool, and releases it.
+func (u *Upload) hashAndStoreBlock(ctx context.Context, block *buffer.Buffer) error {
 	hashBlock := func() blob.Checkpoint {
-		digest.Write(block.Data)
-		if u.prefixHash.IsZero() {
-			u.prefixHash = core.Fingerprint(digest.Sum(nil))
+		end := u.hasher.HashBlock(block.Data)
+		if u.size += int64(len(block.Data)); u.prefixHash.IsZero() {
+			u.prefixHash = u.hasher.GetFingerprint()
 		}
-		return blob.GetCheckpoint(digest)
+		return end
 	}
 	if !u.hasSpooled && u.mayWasteCompression(block) {
-		u.openSpool(declaredSize)
+		u.openSpool()
 	}
 	if u.spool != nil {
 		return u.spoolBlock(ctx, block, hashBlock)
@@ -110,22 +108,22 @@ func (u *Upload) mayWasteCompression(block *buffer.Buffer) bool {
 }
 
 // prepareAppend starts the compression of block, unless that could delay a duplicate. The store then
-// compresses the block after the seal.
+// compresses a replica's block after the seal. The result has the caller's reference to block.
 func (u *Upload) prepareAppend(block *buffer.Buffer, end blob.Checkpoint) operation {
 	op := operation{command: uploadCommand{Kind: commandAppend, Checkpoint: end, Size: int64(len(block.Data))}}
-	op.command.IsNew = u.isNew || u.isDirect
+	op.block, op.command.IsNew = block, u.isNew || u.isDirect
 	compressor := u.uploader.compressor
-	if !compressor.isDeferred && (compressor.hasSpareCore() || !u.mayWasteCompression(block)) {
+	if u.isSampling || u.coded != nil || !compressor.isDeferred && (compressor.hasSpareCore() || !u.mayWasteCompression(block)) {
 		op.command.IsFinal, op.compressed = true, compressor.startCompression(block)
 	}
 	return op
 }
 
-// sendBlock queues block on every session and releases it. It drops the sessions that have failed or
+// queueOnReplicas queues op on every session and releases its block. It drops the sessions that have failed or
 // stalled, which Seal replaces, and returns an error if none remains.
-func (u *Upload) sendBlock(ctx context.Context, block *buffer.Buffer, end blob.Checkpoint) error {
+func (u *Upload) queueOnReplicas(ctx context.Context, op operation) error {
+	block := op.block
 	defer block.Release()
-	op := u.prepareAppend(block, end)
 	for index := 0; index < len(u.sessions); {
 		target := u.sessions[index]
 		op.block, op.result = block.Retain(), make(chan core.Epoch, 1)
@@ -151,7 +149,6 @@ func (u *Upload) sendBlock(ctx context.Context, block *buffer.Buffer, end blob.C
 
 // waitForAppends returns once no session holds a block, or when ctx ends.
 func (u *Upload) waitForAppends(ctx context.Context) {
-	hasAppended := func(other *session) bool { return other.lastAppend == nil || len(other.lastAppend) > 0 }
 	for _, target := range u.sessions {
 		for target.lastAppend != nil {
 			select {
@@ -160,7 +157,7 @@ func (u *Upload) waitForAppends(ctx context.Context) {
 			case <-target.ctx.Done():
 				target.lastAppend = nil
 			case <-time.After(hedge.StallDelay):
-				u.cancelIfOvertaken(target, hasAppended)
+				u.cancelIfOvertaken(target, (*session).hasAppended)
 			case <-ctx.Done():
 				return
 			}

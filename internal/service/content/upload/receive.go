@@ -110,7 +110,7 @@ func (r *receiver) createWriter(request *uploadRequest) (*blob.Writer, error) {
 	}
 	writer, err := r.Store.CreateWriter(request.ExpectedSize)
 	if err == nil && request.IsFragment {
-		writer.RedirectToDisk(disk.Background)
+		writer.RedirectToDisk(blobrpc.GetDiskPriority(!request.IsFromClient))
 	}
 	return writer, err
 }

@@ -17,6 +17,8 @@ type Sealed struct {
 	// Blobs are durable on at least two hosts, and Epoch is their lowest.
 	Blobs []core.Location
 	Epoch core.Epoch
+	// Encoding is nil unless Blobs are its fragments. It has a placeholder for each of the others.
+	Encoding *core.Encoding
 	// Extra is nil unless a further host is still writing a replica.
 	Extra *ExtraReplica
 	Err   error

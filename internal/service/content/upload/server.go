@@ -61,9 +61,10 @@ func (r *receiver) serveUpload(ctx context.Context, request *uploadRequest, stre
 	return context.Cause(ctx)
 }
 
-// trackUpload makes WaitForReceivedUploads wait until the first call of endWaits, unless the upload is a fragment.
+// trackUpload makes WaitForReceivedUploads wait until the first call of endWaits, unless the upload is a fragment of
+// stored content.
 func (r *receiver) trackUpload(request *uploadRequest) (endWaits func()) {
-	if request.IsFragment {
+	if request.IsFragment && !request.IsFromClient {
 		return func() {}
 	}
 	ended := make(chan struct{})

@@ -102,6 +102,9 @@ func (u *Uploader) startSession(ctx context.Context, node core.NodeID, request u
 	return opened, err
 }
 
+// hasAppended reports whether the last block that was queued has been sent or written.
+func (s *session) hasAppended() bool { return s.lastAppend == nil || len(s.lastAppend) > 0 }
+
 func (s *session) close() { s.cancel(errSessionClosed) }
 
 func closeSessions(sessions []*session) {

@@ -21,8 +21,8 @@ const MaxSpooledBlockCount = 128
 
 var errSpoolStalled = fmt.Errorf("%w: the local disk does not respond", core.ErrUnavailable)
 
-// spool holds the compressible end of an upload in the local page cache until its hash is known. A
-// duplicate is then neither compressed nor sent to a second host. It is not safe for concurrent use.
+// spool holds an upload, or its compressible end, in the local page cache until its hash is known. A duplicate
+// is then not compressed, coded or sent to a second host. It is not safe for concurrent use.
 type spool struct {
 	receiver *receiver
 	file     *blob.Spool // nil before the first append
@@ -86,17 +86,17 @@ func (s *spool) readBlock(entry blob.SpoolEntry) (*buffer.Buffer, error) {
 }
 
 // openSpool diverts all further blocks to a spool, unless the body is too long or the local disk unfit.
-func (u *Upload) openSpool(declaredSize int64) {
+func (u *Upload) openSpool() {
 	local := u.uploader.receiver
 	status := local.Peers.GetStatus(local.Self)
-	isTooLong := declaredSize > MaxSpooledBlockCount*int64(local.Store.BlockSize())
+	isTooLong := u.declaredSize > MaxSpooledBlockCount*int64(local.Store.BlockSize())
 	if !isTooLong && status.IsResponsive() && !status.IsFull && local.Group.Enter() {
 		u.spool, u.hasSpooled = &spool{receiver: local}, true
 	}
 }
 
 // spoolBlock appends block to the spool and releases it. If the spool fails or is full, the upload
-// continues on the sessions.
+// continues at its destination.
 func (u *Upload) spoolBlock(ctx context.Context, block *buffer.Buffer, hashBlock func() blob.Checkpoint) error {
 	defer block.Release()
 	end, err := u.spool.appendBlock(block, hashBlock)
@@ -113,7 +113,7 @@ func (u *Upload) spoolBlock(ctx context.Context, block *buffer.Buffer, hashBlock
 	return u.sendBlock(ctx, buffer.Copy(block), end)
 }
 
-// flushSpool sends the spooled blocks, if any, to the sessions. After an error the upload cannot be sealed.
+// flushSpool sends the spooled blocks, if any, to the destination. After an error the upload cannot be sealed.
 func (u *Upload) flushSpool(ctx context.Context) error {
 	if u.spool == nil {
 		return nil

@@ -1,0 +1,288 @@
+package volume_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/upload"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+const (
+	codedBlockSize = 4 << 10
+	// codedHostCount gives rs(6,3), which can spare one fragment in one zone and none in three.
+	codedHostCount = 11
+)
+
+func runCodingCluster(t *testing.T, test func(c testCluster), options ...nodetest.Option) {
+	synctest.Test(t, func(t *testing.T) {
+		c := testCluster{t, nodetest.Start(t, codedHostCount, append(options, func(config *node.Config) {
+			config.Blob.BlockSize = codedBlockSize
+		})...)}
+		test(c)
+	})
+}
+
+func assignThreeZones(config *node.Config) {
+	var number int
+	_, _ = fmt.Sscan(strings.TrimPrefix(config.Host, "host-"), &number)
+	config.Zone = fmt.Sprint("zone-", number%3)
+}
+
+func (c testCluster) lookUpEntry(data []byte) index.Entry {
+	c.Helper()
+	entry, err := index.NewClient(c.Nodes[0].Router).Lookup(c.Context(), sha256.Sum256(data))
+	require.NoError(c, err)
+	return entry
+}
+
+// callbackReader is an empty reader that calls its function once all hosts have received the bytes before it.
+type callbackReader func()
+
+func (r callbackReader) Read([]byte) (int, error) {
+	time.Sleep(100 * time.Millisecond)
+	r()
+	return 0, io.EOF
+}
+
+// newInterruptedPut declares the hash of data, and calls interrupt in the middle of the body.
+func newInterruptedPut(path core.Path, data []byte, interrupt func()) volume.PutRequest {
+	request := newPut(path, data)
+	request.Fingerprint, request.MaySkipBody = sha256.Sum256(data), true
+	request.Body = io.MultiReader(
+		bytes.NewReader(data[:len(data)/2]), callbackReader(interrupt), bytes.NewReader(data[len(data)/2:]))
+	return request
+}
+
+// listUploadHosts returns the nodes, other than the first, that hold unsealed bytes.
+func (c testCluster) listUploadHosts() (positions []int) {
+	for position := 1; position < len(c.Nodes); position++ {
+		if names, _ := c.Disks[position].List("/data/blobs/uploads"); len(names) > 0 {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
+func TestLargeSaveIsCodedAtItsAcknowledgement(t *testing.T) {
+	runCodingCluster(t, func(c testCluster) {
+		for _, blockCount := range []int{4, 8, 9, 50, upload.MaxSpooledBlockCount + 20} {
+			for variant := range 6 {
+				data := generateData(blockCount*codedBlockSize + variant)
+				if variant%2 == 1 {
+					for block := range slices.Chunk(data, codedBlockSize) {
+						clear(block[len(block)/2:])
+					}
+				}
+				request := newPut("file", data)
+				switch variant / 2 {
+				case 0:
+					request.Fingerprint, request.MaySkipBody = sha256.Sum256(data), true
+				case 1:
+					request.Size = core.UnknownSize
+				case 2:
+					if blockCount > upload.MaxSpooledBlockCount { // Only blocks of the default size reach a marker.
+						continue
+					}
+				}
+				result, err := c.getVolume(variant).Put(c.Context(), request)
+				require.NoError(c, err)
+				require.False(c, result.Deduplicated)
+				entry := c.lookUpEntry(data)
+				require.Empty(c, entry.Replicas, "%d blocks, variant %d", blockCount, variant)
+				require.Equal(c, core.Scheme{DataCount: 6, ParityCount: 3}, entry.Encoding.Scheme)
+				require.Equal(c, variant%2 == 1, entry.StoredSize < entry.Size, "stored size %d", entry.StoredSize)
+				c.requireContent(1, "file", data)
+			}
+		}
+		c.waitForConvergence()
+	})
+}
+
+func TestSaveWritesReplicasUntilTheUpgradeIsFinalized(t *testing.T) {
+	runCodingCluster(t, func(c testCluster) {
+		data := generateData(20 * codedBlockSize)
+		c.putFile(0, "file", data)
+		require.Nil(c, c.lookUpEntry(data).Encoding)
+	}, nodetest.WithVersion(core.Version4))
+}
+
+func TestCodedUploadContinuesWithoutFailedHosts(t *testing.T) {
+	for name, test := range map[string]struct {
+		failedCount int
+		options     []nodetest.Option
+		isCoded     bool
+	}{
+		"with the margin":    {failedCount: 1, isCoded: true},
+		"without the margin": {failedCount: 2},
+		"without a zone":     {failedCount: 1, options: []nodetest.Option{assignThreeZones}},
+	} {
+		for _, isPause := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, pause=%t", name, isPause), func(t *testing.T) {
+				runCodingCluster(t, func(c testCluster) {
+					data, start := generateData(100*codedBlockSize), time.Now()
+					var failed []int
+					_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut("file", data, func() {
+						failed = c.listUploadHosts()[:test.failedCount]
+						for _, position := range failed {
+							if isPause {
+								c.Network.Pause(c.Addresses[position])
+							} else {
+								c.StopNode(position)
+							}
+						}
+					}))
+					require.NoError(c, err)
+					require.Less(c, time.Since(start), 8*time.Second)
+					require.Equal(c, test.isCoded, len(c.lookUpEntry(data).Replicas) == 0)
+					c.requireContent(0, "file", data)
+
+					for _, position := range failed {
+						if c.Network.Resume(c.Addresses[position]); !isPause {
+							require.NoError(c, c.StartNode(position))
+						}
+					}
+					c.WaitUntil(func() error { // without fsck, which would request the repair
+						entry := c.lookUpEntry(data)
+						if entry.Encoding == nil || slices.ContainsFunc(entry.Encoding.Fragments, core.Location.IsPlaceholder) {
+							return fmt.Errorf("the entry lists %v", entry.ListLocations())
+						}
+						return nil
+					})
+				}, test.options...)
+			})
+		}
+	}
+}
+
+func TestCodedUploadFailsWithFewerThanItsDataFragments(t *testing.T) {
+	runCodingCluster(t, func(c testCluster) {
+		_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut("file", generateData(100*codedBlockSize), func() {
+			for _, position := range c.listUploadHosts()[:4] {
+				c.StopNode(position)
+			}
+		}))
+		require.ErrorIs(c, err, core.ErrUnavailable)
+		require.ErrorContains(c, err, "too few hosts stored a fragment")
+	})
+}
+
+func TestCodedUploadDoesNotWaitForASlowSeal(t *testing.T) {
+	const syncDelay = 5 * time.Second
+	var slowHost atomic.Value
+	runCodingCluster(t, func(c testCluster) {
+		defer time.Sleep(time.Minute)
+		defer slowHost.Store("")
+		data, start := generateData(100*codedBlockSize), time.Now()
+		_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut("file", data, func() {
+			slowHost.Store(fmt.Sprint("host-", c.listUploadHosts()[0]))
+		}))
+		require.NoError(c, err)
+		require.Less(c, time.Since(start), time.Second)
+		require.Empty(c, c.lookUpEntry(data).Replicas)
+	}, delayBlobSyncs(func(config *node.Config) time.Duration {
+		if slowHost.Load() != config.Host {
+			return 0
+		}
+		return syncDelay
+	}))
+}
+
+// All saves have missed the index before any has sealed its fragments.
+func TestConcurrentCodedUploadsKeepOneEncoding(t *testing.T) {
+	const saveCount = 4
+	runCodingCluster(t, func(c testCluster) {
+		data := generateData(index.ClaimProgressBytes) // Smaller bodies take a claim.
+		var running sync.WaitGroup
+		errs := make([]error, saveCount)
+		for position := range saveCount {
+			running.Go(func() {
+				request := newPut(core.Path(fmt.Sprint(position)), data)
+				request.Size = core.UnknownSize
+				_, errs[position] = c.getVolume(position).Put(c.Context(), request)
+			})
+		}
+		running.Wait()
+		entry, sealedCount := c.lookUpEntry(data), 0
+		for _, member := range c.Nodes {
+			sealedCount += int(member.Blobs.GetUsage().BlobCount)
+		}
+		require.Equal(c, saveCount*len(entry.Encoding.Fragments), sealedCount)
+		require.Empty(c, entry.Replicas)
+		c.waitForConvergence()
+		require.Equal(c, entry.Encoding, c.lookUpEntry(data).Encoding)
+		for position, err := range errs {
+			require.NoError(c, err)
+			c.requireContent(0, core.Path(fmt.Sprint(position)), data)
+		}
+	}, delayBlobSyncs(func(*node.Config) time.Duration { return 50 * time.Millisecond }))
+}
+
+func TestCodedUploadReplacesACorruptEncoding(t *testing.T) {
+	runCodingCluster(t, func(c testCluster) {
+		data := generateData(24 * codedBlockSize)
+		c.putFile(0, "old", data)
+		c.waitForConvergence()
+		for block := range 6 {
+			c.CorruptAllBlobs(data[:block*codedBlockSize+100])
+		}
+		c.putFile(0, "other", generateData(index.ClaimProgressBytes))
+		c.putFile(0, "other", generateData(index.ClaimProgressBytes+1)) // The node now codes each body as it arrives.
+		result, err := c.putVerified(0, "new", data)
+		require.NoError(c, err)
+		require.False(c, result.Deduplicated)
+		c.requireContent(1, "old", data)
+		c.waitForConvergence()
+	}, disableScrubber)
+}
+
+type streamCounter struct {
+	rpc.Transport
+	count *atomic.Int64
+}
+
+func (c streamCounter) OpenStream(ctx context.Context, address string) (rpc.FrameStream, error) {
+	c.count.Add(1)
+	return c.Transport.OpenStream(ctx, address)
+}
+
+func TestDuplicateBodyWithoutAHashStaysOnItsNode(t *testing.T) {
+	var streamCount atomic.Int64
+	runCodingCluster(t, func(c testCluster) {
+		data := generateData(50 * codedBlockSize)
+		c.putFile(0, "old", data)
+		c.waitForConvergence()
+		require.NotZero(c, streamCount.Swap(0))
+		require.True(c, c.putFile(1, "new", data).Deduplicated)
+		require.Zero(c, streamCount.Load())
+	}, func(config *node.Config) { config.Transport = streamCounter{config.Transport, &streamCount} })
+}
+
+func TestLongBodyWithoutAHashIsCodedUnlessItsPrefixIsKnown(t *testing.T) {
+	runLargeCluster(t, func(c testCluster) {
+		data := make([]byte, (upload.MaxSpooledBlockCount+1)<<20)
+		copy(data, generateData(1<<20))
+		c.putFile(0, "new", data)
+		require.Empty(c, c.lookUpEntry(data).Replicas)
+		data[len(data)-1]++
+		c.putFile(1, "predicted duplicate", data)
+		require.Nil(c, c.lookUpEntry(data).Encoding)
+	})
+}
