@@ -18,7 +18,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/download"
-	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/erasure"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
@@ -108,7 +107,7 @@ func TestCodedRangeReadsOnlyItsFragments(t *testing.T) {
 		for _, node := range c.nodes {
 			node.readCount.Store(0)
 		}
-		reader, err := c.nodes[0].Open(t.Context(), content, 5*testBlockSize, 10, nil)
+		reader, err := c.nodes[0].Open(t.Context(), content, 5*testBlockSize, testBlockSize, nil)
 		require.NoError(t, err)
 		require.NoError(t, reader.Close())
 		require.Len(t, c.listReadNodes(), 3, "two cells hold the block, and one the table")
@@ -162,7 +161,7 @@ func TestCodedReadDecodesAroundASlowMember(t *testing.T) {
 func TestCodedReadReusesItsStreams(t *testing.T) {
 	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
 		content := c.encodeContent(c.saveData(c.generateData(160*testBlockSize)), testScheme)
-		time.Sleep(2 * fragment.CellStreamLifetime)
+		time.Sleep(2 * blobrpc.PooledStreamLifetime)
 		require.Zero(t, c.openStreamCount.Load())
 		c.streamCount.Store(0)
 		require.NoError(t, c.nodes[0].verifyRead(content))
@@ -174,7 +173,7 @@ func TestCodedReadReusesItsStreams(t *testing.T) {
 func TestCodedBlockIsReadInOneRoundTrip(t *testing.T) {
 	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
 		content := c.encodeContent(c.saveData(c.generateData(testBlockSize/2)), testScheme)
-		time.Sleep(2 * fragment.CellStreamLifetime)
+		time.Sleep(2 * blobrpc.PooledStreamLifetime)
 		c.streamCount.Store(0)
 		c.network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond, MaxDelay: time.Millisecond})
 		start := time.Now()

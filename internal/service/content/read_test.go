@@ -106,7 +106,7 @@ func TestCacheKeepsHotContentThroughScan(t *testing.T) {
 }
 
 func TestHotFileLargerThanCacheUsesOnlyAWindow(t *testing.T) {
-	runWithCluster(t, 6, func(t *testing.T, c *testCluster) {
+	runWithCluster(t, 16, func(t *testing.T, c *testCluster) {
 		content, maxSize := c.saveData(c.generateData(3*testCacheBytes)), int64(0)
 		for _, node := range c.nodes {
 			require.NoError(t, node.verifyRead(content))
@@ -118,13 +118,16 @@ func TestHotFileLargerThanCacheUsesOnlyAWindow(t *testing.T) {
 }
 
 func TestPullStormSpreadsOverPeers(t *testing.T) {
-	t.Run("replicas", func(t *testing.T) { runPullStorms(t, false, time.Microsecond, time.Second, time.Minute) })
-	t.Run("fragments", func(t *testing.T) { runPullStorms(t, true, time.Microsecond, time.Minute) })
+	t.Run("replicas", func(t *testing.T) { runPullStorms(t, core.Version5, false, time.Microsecond, time.Minute) })
+	t.Run("fragments", func(t *testing.T) { runPullStorms(t, core.Version5, true, time.Microsecond, time.Minute) })
+	t.Run("replicas at version 4", func(t *testing.T) { runPullStorms(t, core.Version4, false, time.Second) })
+	t.Run("fragments at version 4", func(t *testing.T) { runPullStorms(t, core.Version4, true, time.Second) })
 }
 
-func runPullStorms(t *testing.T, isCoded bool, windows ...time.Duration) {
+func runPullStorms(t *testing.T, version core.ClusterVersion, isCoded bool, windows ...time.Duration) {
 	for _, window := range windows {
 		runWithCluster(t, 100, func(t *testing.T, c *testCluster) {
+			c.setVersion(version)
 			content, random := c.saveData(c.generateData(largeSize)), rand.New(c.random)
 			if isCoded {
 				content = c.encodeContent(content, testScheme)

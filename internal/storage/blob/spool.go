@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 
@@ -13,6 +14,8 @@ import (
 type Spool struct {
 	file *uploadFile
 	size int64
+	// isAnonymous marks a result of CreateAnonymousSpool.
+	isAnonymous bool
 }
 
 // SpoolEntry locates a block in a Spool.
@@ -31,18 +34,32 @@ func (t *mountTable) CreateSpool() (*Spool, error) {
 	return &Spool{file: file}, nil
 }
 
+// CreateAnonymousSpool returns an empty Spool for a cache. Its file has no name, and counts only against the free space.
+func (t *mountTable) CreateAnonymousSpool() (*Spool, error) {
+	s, err := t.CreateSpool()
+	if err != nil {
+		return nil, err
+	}
+	if err := s.file.removeName(); err != nil {
+		return nil, errors.Join(err, s.file.File.Close())
+	}
+	s.isAnonymous = true
+	return s, nil
+}
+
 // AppendBlock writes data. After an error, the earlier blocks stay readable.
 func (s *Spool) AppendBlock(data []byte) (SpoolEntry, error) {
 	m, size := s.file.mount, int64(len(data))
 	entry := SpoolEntry{offset: s.size, size: len(data), checksum: crc32.Checksum(data, castagnoli)}
-	if m.mounts.selectUploadMount(size) != m {
+	if m.mounts.selectUploadMount(size) != m || s.isAnonymous && !m.mounts.hasHeadroom(size, uploadHeadroomPercent) {
 		return entry, fmt.Errorf("%w: %s has no headroom for a spool", core.ErrNoSpace, m.directory)
 	}
 	if err := m.admitWrite(size); err != nil {
 		return entry, err
 	}
-	s.size += size
-	m.mounts.unsealedBytes.Add(size)
+	if s.size += size; !s.isAnonymous {
+		m.mounts.unsealedBytes.Add(size)
+	}
 	_, err := s.file.WriteAt(data, entry.offset)
 	return entry, classifyWriteError(err)
 }
@@ -60,8 +77,12 @@ func (s *Spool) ReadBlock(entry SpoolEntry, buffer []byte) ([]byte, error) {
 	return data, nil
 }
 
-// Close removes the file. It must be called exactly once, after all other calls have returned.
+// Close removes the file. It must be called exactly once, after the last append. A read that overlaps it may fail.
 func (s *Spool) Close() error {
+	if s.isAnonymous {
+		s.file.mount.mounts.releaser.releaseFile(s.file.File, Key{})
+		return nil
+	}
 	s.file.mount.mounts.unsealedBytes.Add(-s.size)
 	return s.file.Close()
 }

@@ -40,6 +40,7 @@ var infrastructureFaults = []fault{
 	{"saves stalled across a reclamation", reclaimDuringSaves},
 	{"concurrent moves of two replicas", moveReplicasConcurrently},
 	{"reads stalled across a reclamation", overwriteDuringReads},
+	pullStorm,
 	{"duplicate save beside unreachable fragments", inLargeCluster(isolateFragmentsBeforeDuplicate)},
 	{"kill before the listing of a third replica", inLargeCluster(killDuringSaves)},
 	{"partition", partitionNetwork},

@@ -77,10 +77,11 @@ func (z *KeysRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z PinResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.IsCompressed)
 	o = msgp.AppendBool(o, z.IsOnDisk)
+	o = msgp.AppendBool(o, z.IsPopular)
 	return
 }
 
@@ -109,6 +110,14 @@ func (z *PinResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPopular, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPopular")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -123,7 +132,7 @@ func (z *PinResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z PinResponse) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

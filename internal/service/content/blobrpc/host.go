@@ -42,6 +42,7 @@ type Host struct {
 	Logger   *slog.Logger
 	// GetIndexGeneration, if not nil, returns the newest known generation of the index shard of a content.
 	GetIndexGeneration func(core.Fingerprint) uint64
+	pinCounts          *RepeatCounter[blob.Key]
 }
 
 // NewHost returns a host and registers its handlers on endpoint.
@@ -50,7 +51,7 @@ func NewHost(
 ) *Host {
 	h := &Host{
 		Self: endpoint.Self(), Name: name, Store: store, Group: core.NewGroup(),
-		Endpoint: endpoint, Members: members, Logger: logger,
+		Endpoint: endpoint, Members: members, Logger: logger, pinCounts: NewRepeatCounter[blob.Key](),
 	}
 	h.Peers = peerhealth.NewTracker(h.Self, members, endpoint.Silence().IsSilent)
 	h.Placer = placement.New(h.Self, members, h.Peers)

@@ -30,4 +30,6 @@ type PinResponse struct {
 	IsCompressed bool
 	// IsOnDisk means that the blob is outside the data directory, and so probably on a hard disk.
 	IsOnDisk bool
+	// IsPopular means that other reads have recently pinned the blob. It needs core.Version5.
+	IsPopular bool
 }

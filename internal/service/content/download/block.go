@@ -10,7 +10,7 @@ import (
 )
 
 func (r *blockRequest) getBlockKey() blockKey {
-	return blockKey{fingerprint: r.Key.Fingerprint, size: r.Size, index: r.Index}
+	return blockKey{Fingerprint: r.Key.Fingerprint, Size: r.Size, Index: r.Index}
 }
 
 // fetchVerifiedBlock gets a block from one node, which may be this one.

@@ -52,3 +52,11 @@ func (a *diskAffinity) newSelector(p *placement.Placer, replicas []core.Location
 		return selectOther(active)
 	}
 }
+
+// getRangeTimeout is the delay after which a read no longer waits for the host of a short range.
+func (d *Downloader) getRangeTimeout(content core.Content) time.Duration {
+	if d.IsOnDisks(content.Size) {
+		return hedge.DiskDelay
+	}
+	return d.readLatency.GetDelay()
+}

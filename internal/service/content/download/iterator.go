@@ -25,8 +25,8 @@ const (
 type blockSource interface {
 	getLayout() blob.Layout
 	// pinContent keeps the blocks readable, even if the content is deleted. It precedes all calls of
-	// fetchBlock, unless only one block is read. blockCount is the number of blocks to read.
-	pinContent(ctx context.Context, blockCount int64) (blobrpc.Pin, error)
+	// fetchBlock, unless only one block is read. The read has the blocks [firstIndex, endIndex).
+	pinContent(ctx context.Context, firstIndex, endIndex int64) (blobrpc.Pin, error)
 	fetchBlock(ctx context.Context, index int64) (*verifiedBlock, error)
 }
 
@@ -71,7 +71,7 @@ func (d *Downloader) openBlockIterator(
 	if err := iterator.reservation.Grow(ctx, iterator.blockCost+blobrpc.StreamCost); err != nil {
 		return nil, err
 	}
-	pinned, err := source.pinContent(ctx, endIndex-firstIndex)
+	pinned, err := source.pinContent(ctx, firstIndex, endIndex)
 	if err != nil {
 		iterator.reservation.Release()
 		return nil, err

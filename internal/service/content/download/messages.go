@@ -7,6 +7,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:vartuple blockRequest blockRoute blockResponse smallResponse
+//msgp:vartuple blockKey joinRequest treePosition relayRequest rangeRequest rangeResponse
 
 type blockRequest struct {
 	Key blob.Key
@@ -38,3 +39,44 @@ type blockResponse struct {
 
 // smallResponse holds the encoded block of each requested small blob, or an empty one.
 type smallResponse struct{ Blocks [][]byte }
+
+// blockKey names a block of some content.
+type blockKey struct {
+	Fingerprint core.Fingerprint
+	Size        int64
+	Index       int64
+}
+
+// joinRequest asks a tracker to add Node to the tree of the reads that start at the block Tree.
+type joinRequest struct {
+	Tree blockKey
+	Node core.NodeID
+}
+
+// treePosition is zero for a read that should not use a tree.
+type treePosition struct {
+	// Rank exceeds that of every earlier member.
+	Rank  int64
+	Depth int
+	// Parents has the parent, and then the spare ones. It is empty for the root.
+	Parents []core.NodeID
+}
+
+// relayRequest asks for encoded block Index. A relay fetches it only if Rank exceeds its own.
+type relayRequest struct {
+	Tree  blockKey
+	Index int64
+	Rank  int64
+}
+
+// rangeRequest asks for Length content bytes at Start of block Index.
+type rangeRequest struct {
+	Content core.Content
+	Index   int64
+	Start   int
+	Length  int
+}
+
+type rangeResponse struct {
+	Data []byte `msg:",zerocopy"`
+}

@@ -20,8 +20,8 @@ type sourcePin struct {
 }
 
 // pinContent pins the nearest replica that responds, or enough fragments. For a client, it also leases the other blobs.
-func (f *fetcher) pinContent(ctx context.Context, blockCount int64) (blobrpc.Pin, error) {
-	f.blockCount = blockCount
+func (f *fetcher) pinContent(ctx context.Context, firstIndex, endIndex int64) (blobrpc.Pin, error) {
+	f.blockCount = endIndex - firstIndex
 	pinned, err := sourceOperation[sourcePin]{
 		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (sourcePin, error) {
 			pinned, err := f.downloader.pinBlob(ctx, node, key)
@@ -79,7 +79,7 @@ func (d *Downloader) pinBlob(ctx context.Context, node core.NodeID, key blob.Key
 		if err != nil {
 			return blobrpc.Pin{}, err
 		}
-		return blobrpc.NewPin(reader.Close, blobrpc.DescribePin(reader)), nil
+		return blobrpc.NewPin(reader.Close, d.RecordPin(reader)), nil
 	}
 	pinCtx, cancel := context.WithCancel(d.Group.Context())
 	defer context.AfterFunc(ctx, cancel)()

@@ -23,6 +23,8 @@ type Downloader struct {
 	Cache         *Cache
 	fragments     *fragment.Client
 	reconstructor *reconstructor
+	relays        *relayTable
+	rangeCounts   *blobrpc.RepeatCounter[blockKey]
 	readLatency   hedge.AdaptiveDelay
 	// readaheadCount is the number of open reads of several blocks.
 	readaheadCount atomic.Int64
@@ -36,8 +38,9 @@ type Downloader struct {
 func New(local *blobrpc.Host, fragments *fragment.Client, cacheBytes int64) *Downloader {
 	d := &Downloader{
 		Host: local, fragments: fragments, Cache: newBlockCache(cacheBytes), reconstructor: newReconstructor(),
-		decodeSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		decodeSlots: make(chan struct{}, runtime.GOMAXPROCS(0)), rangeCounts: blobrpc.NewRepeatCounter[blockKey](),
 	}
+	d.relays = newRelayTable(d)
 	(&blockServer{Downloader: d, redirector: newRedirector()}).registerHandlers()
 	d.Group.Go(func() { d.Cache.runExpiry(d.Group.Context()) })
 	return d
@@ -55,7 +58,11 @@ func (d *Downloader) Open(
 		return nil, fmt.Errorf("%w: offset %d and length %d are outside content of %d bytes",
 			core.ErrInvalid, offset, length, content.Size)
 	}
-	return d.openReader(ctx, d.newReadSource(content, refresh), formContent, offset, length)
+	source := d.newReadSource(content, refresh)
+	if d.isShortRange(content, length) {
+		return source.openShortRange(ctx, offset, length)
+	}
+	return d.openReader(ctx, source, formContent, offset, length)
 }
 
 // OpenFrames is Open for the whole content and a caller that accepts zstd. The result is a FrameReader.
@@ -76,7 +83,7 @@ type FrameReader interface {
 // newReadSource returns the source of a client's read.
 func (d *Downloader) newReadSource(
 	content core.Content, refresh func(context.Context) (core.Content, error),
-) blockSource {
+) *relayedSource {
 	if d.IsSmall(content.Size) {
 		d.Pacers.Congestion.RecordRequest()
 	}
@@ -84,7 +91,7 @@ func (d *Downloader) newReadSource(
 	if d.Cache.Capacity > 0 {
 		fetcher.cacher = d.Self
 	}
-	return cachedSource{blockSource: fetcher, cache: d.Cache}
+	return &relayedSource{fetcher: fetcher}
 }
 
 func (d *Downloader) openReader(

@@ -29,6 +29,7 @@ type blockServer struct {
 func (s *blockServer) registerHandlers() {
 	getBlockMethod.Handle(s.Endpoint, core.GuardHandler(s.Group, s.serveGetBlock))
 	getSmallMethod.Handle(s.Endpoint, core.GuardHandler(s.Group, s.serveGetSmall))
+	getRangeMethod.Handle(s.Endpoint, core.GuardHandler(s.Group, s.serveGetRange))
 	routeMethod.Handle(s.Endpoint, s.serveRoute)
 	blobrpc.HandleStream(s.Host, readBlockMethod, s.serveReadBlock)
 	blobrpc.HandleStream(s.Host, pinMethod, s.servePin)
@@ -80,9 +81,9 @@ func (s *blockServer) readCachedBlock(ctx context.Context, key blockKey) (*buffe
 	ctx, cancel := context.WithTimeout(ctx, hedge.MaxDelay)
 	defer cancel()
 	if block, _ := s.Cache.lookUpBlock(ctx, key, false); block != nil {
-		return block.encoded, nil
+		return block.keepForm(true), nil
 	}
-	return nil, fmt.Errorf("%w: block %d of content %s is not cached", core.ErrUnavailable, key.index, key.fingerprint)
+	return nil, fmt.Errorf("%w: block %d of content %s is not cached", core.ErrUnavailable, key.Index, key.Fingerprint)
 }
 
 // servePin acknowledges the pin with a blobrpc.PinResponse, and holds it while empty frames arrive.
@@ -92,7 +93,7 @@ func (s *blockServer) servePin(_ context.Context, key *blob.Key, stream blobrpc.
 		return err
 	}
 	defer reader.Close()
-	for err = stream.SendMessage(new(blobrpc.DescribePin(reader))); err == nil; _, err = stream.ReceiveData(nil) {
+	for err = stream.SendMessage(new(s.RecordPin(reader))); err == nil; _, err = stream.ReceiveData(nil) {
 		stream.ExtendDeadline()
 	}
 	return err

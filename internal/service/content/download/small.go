@@ -40,7 +40,7 @@ func newSmallContent(block *verifiedBlock) SmallContent {
 func (d *Downloader) ReadSmall(ctx context.Context, contents []core.Content) []SmallContent {
 	d.Pacers.Congestion.RecordRequest()
 	getKey := func(content core.Content) blockKey {
-		return blockKey{fingerprint: content.Fingerprint, size: content.Size}
+		return blockKey{Fingerprint: content.Fingerprint, Size: content.Size}
 	}
 	blocks := batching.Map(contents, func(content core.Content) *verifiedBlock {
 		return d.Cache.getBlock(getKey(content))

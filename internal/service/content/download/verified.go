@@ -47,13 +47,28 @@ func (b *verifiedBlock) keepForm(isEncoded bool) *buffer.Buffer {
 	return b.decoded
 }
 
-// clone returns a copy that is not pooled, and so can be shared without references.
-func (b *verifiedBlock) clone() *verifiedBlock {
-	cloned := &verifiedBlock{encoded: &buffer.Buffer{Data: slices.Clone(b.encoded.Data)}}
-	if b.decoded != nil {
-		cloned.decoded = &buffer.Buffer{Data: slices.Clone(b.decoded.Data)}
+// retain adds a reference, and returns b, which may be nil.
+func (b *verifiedBlock) retain() *verifiedBlock {
+	if b != nil {
+		if b.encoded.Retain(); b.decoded != nil {
+			b.decoded.Retain()
+		}
 	}
-	return cloned
+	return b
+}
+
+// retainCompact is retain for the cache. It copies a form that is small, or leaves much of its buffer unused.
+func (b *verifiedBlock) retainCompact() *verifiedBlock {
+	retainForm := func(form *buffer.Buffer) *buffer.Buffer {
+		switch {
+		case form == nil:
+			return nil
+		case len(form.Data) < max(buffer.MinAlignedSize, cap(form.Data)*15/16):
+			return &buffer.Buffer{Data: slices.Clone(form.Data)}
+		}
+		return form.Retain()
+	}
+	return &verifiedBlock{encoded: retainForm(b.encoded), decoded: retainForm(b.decoded)}
 }
 
 func (b *verifiedBlock) countBytes() int {

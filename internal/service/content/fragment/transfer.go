@@ -37,7 +37,7 @@ func (s *Set) requestCell(
 		return s.readLocalCell(ctx, request)
 	}
 	isSmall := request.Length <= s.Store.BlockSize()/blobrpc.MaxCallFraction || s.IsReadByCalls()
-	if isSmall && !s.cellStreams.hasStream(node) {
+	if isSmall && !s.cellStreams.HasStream(node) {
 		response, err := getCellMethod.Call(ctx, s.Endpoint, node, request)
 		if err != nil {
 			return nil, err
@@ -52,7 +52,14 @@ func (s *Set) requestCell(
 	default:
 		part = buffer.New(request.Length)
 	}
-	return part, s.streamCell(ctx, node, request, part.Data)
+	return part, s.cellStreams.SendRequest(ctx, node, request, func(stream *rpc.Stream) (err error) {
+		for remaining := slices.Clip(part.Data); err == nil && len(remaining) > 0; {
+			var chunk []byte
+			chunk, err = stream.ReceiveData(remaining)
+			remaining = remaining[copy(remaining, chunk):] // chunk is normally in place
+		}
+		return err
+	})
 }
 
 // IsReadByCalls reports whether a client waits for content with one block and small fragments. Its read takes
@@ -119,19 +126,6 @@ func (c *Client) serveGetCell(ctx context.Context, request *cellRequest) (*cellR
 	}
 	defer part.Release()
 	return &cellResponse{Data: slices.Clone(part.Data)}, nil
-}
-
-// serveReadCell answers each cellRequest on stream, until one fails.
-func (c *Client) serveReadCell(ctx context.Context, _ *codec.Empty, stream blobrpc.ServerStream) error {
-	for ; ; stream.ExtendDeadline() {
-		var request cellRequest
-		if err := stream.ReceiveMessage(&request); err != nil {
-			return err
-		}
-		if err := c.sendCell(ctx, &request, stream); err != nil {
-			return err
-		}
-	}
 }
 
 // sendCell sends a verified cell as one data frame, and an unverified part as several.
