@@ -11,10 +11,10 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// acceptsZstd reports whether a client has declared that it decodes several frames, and gives zstd at least the
+// AcceptsZstd reports whether a client has declared that it decodes several frames, and gives zstd at least the
 // weight of the identity encoding. Accept-Encoding alone is no proof: aiohttp and httpx offer zstd by default, and
 // decode only the first frame.
-func acceptsZstd(header http.Header) bool {
+func AcceptsZstd(header http.Header) bool {
 	if !strings.EqualFold(header.Get(wire.AcceptFramesHeader), "true") {
 		return false
 	}

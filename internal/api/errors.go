@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/wutong-build/dedupvol/internal/api/access"
+	"github.com/wutong-build/dedupvol/internal/api/wire"
 )
 
 // ErrorClass is the HTTP form of a class of errors. A 4xx or 507 Status means that nothing changed.
@@ -35,6 +36,9 @@ var statusByCode = map[string]int{
 	"no_space_unrecorded":   http.StatusInsufficientStorage,
 	"no_space":              http.StatusInsufficientStorage,
 	"quota_exceeded":        http.StatusInsufficientStorage,
+	wire.IsTreeCode:         http.StatusConflict,
+	wire.NotTreeCode:        http.StatusConflict,
+	wire.LeaseEndedCode:     http.StatusGone,
 	"immutable":             http.StatusConflict,
 	"overloaded":            http.StatusTooManyRequests,
 	"unauthenticated":       http.StatusUnauthorized,

@@ -30,7 +30,7 @@ func ServeEncodedFile(
 	w http.ResponseWriter, r *http.Request, source access.FileSource, path core.Path, amendHeader func(http.Header, core.File),
 ) error {
 	w.Header().Set("Vary", "Accept-Encoding, "+wire.AcceptFramesHeader)
-	return serveRead(w, r, source, path, &fileRead{header: r.Header, acceptsZstd: acceptsZstd(r.Header)}, amendHeader)
+	return serveRead(w, r, source, path, &fileRead{header: r.Header, acceptsZstd: AcceptsZstd(r.Header)}, amendHeader)
 }
 
 func serveRead(
@@ -95,6 +95,9 @@ func (f *fileRead) openBody(r *http.Request, source access.FileSource, path core
 
 func (f *fileRead) selectRange(file core.File) (volume.Range, error) {
 	f.file = file
+	if file.Tree != nil { // Get has refused it already, but Stat has not.
+		return volume.Range{}, fmt.Errorf("%w: path %q %w", core.ErrInvalid, file.Path, volume.ErrIsTree)
+	}
 	err := CheckReadConditions(f.header, &f.file)
 	if err != nil {
 		return volume.Range{}, err

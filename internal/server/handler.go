@@ -66,12 +66,13 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 	limits := gateway.Limits{
 		MaxRequests: config.MaxRequests, MaxConnections: config.MaxConnections, IsCongested: local.Router.SampleCongestion,
 	}
+	gate := access.NewGate(local.Volume, local.Mirror).WithTrees(local.Trees)
 	return gateway.New(gateway.Config{
-		Native:      native.NewHandler(access.NewGate(local.Volume, local.Mirror)),
+		Native:      native.NewHandler(gate),
 		OCI:         images,
 		S3:          s3.NewHandler(s3Config),
 		Admin:       administration,
-		StatusPage:  statuspage.NewHandler(access.NewGate(local.Volume, local.Mirror)),
+		StatusPage:  statuspage.NewHandler(gate),
 		Traffic:     &local.Control.Traffic,
 		Load:        &local.Control.Requests,
 		CheckReady:  local.CheckReady,

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -27,6 +29,9 @@ var errorCodes = []struct {
 	{ErrMethodNotAllowed, "method_not_allowed"},
 	{core.ErrFailedDependency, "failed_dependency"},
 	{volume.ErrHashRequired, "hash_required"},
+	{volume.ErrIsTree, wire.IsTreeCode},
+	{trees.ErrNotTree, wire.NotTreeCode},
+	{trees.ErrLeaseEnded, wire.LeaseEndedCode},
 	{core.ErrUnavailable, "unavailable"},
 	{core.ErrInvalid, "invalid_argument"},
 	{core.ErrInvalidPath, "invalid_path"},

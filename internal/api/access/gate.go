@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
@@ -16,6 +17,7 @@ const expectedTimerCount = 12
 // Gate issues the sessions of one node. It is safe for concurrent use.
 type Gate struct {
 	volume Volume
+	trees  *trees.Coordinator
 	tokens auth.TokenSource
 }
 

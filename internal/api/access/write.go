@@ -65,7 +65,7 @@ func (s *Session) PrepareWrite(request *WriteRequest) Write {
 		kind: request.Kind, target: request.Target, source: core.Path(request.Source), size: core.UnknownSize,
 		data: request.Data,
 	}
-	write.target.Idempotency = s.ScopeIdempotency(request.Kind, &request.Target)
+	write.target.Idempotency = s.scopeIdempotency(request.Kind, &request.Target)
 	write.refusal = s.validateWrite(&write, request)
 	write.Err = write.refusal
 	return write
@@ -115,9 +115,9 @@ func (w *Write) GetDeclaredContent() (int64, core.Fingerprint) { return w.size, 
 
 func (w *Write) isByHash() bool { return w.kind == wire.Link || w.kind == wire.AdvisoryLink }
 
-// ScopeIdempotency confines the key of target to its token and path, and separates saves from deletes, so that
+// scopeIdempotency confines the key of target to its token and path, and separates saves from deletes, so that
 // a reused key never yields the result of an unrelated write.
-func (s *Session) ScopeIdempotency(kind string, target *volume.Target) volume.Idempotency {
+func (s *Session) scopeIdempotency(kind string, target *volume.Target) volume.Idempotency {
 	scoped, action := target.Idempotency, "\x00save\x00"
 	if kind == wire.Delete {
 		action = "\x00delete\x00"
@@ -145,9 +145,9 @@ func (w *Write) buildLink() volume.LinkRequest {
 // sets it.
 func (w *Write) chooseCopyTarget(source core.File) (volume.Target, error) {
 	chosen := w.target
-	if w.size != core.UnknownSize && w.size != source.Size {
+	if chosen.AcceptsTree = true; w.size != core.UnknownSize && w.size != source.GetTotalSize() {
 		return chosen, fmt.Errorf("%w: declared size %d, but the source has %d bytes",
-			core.ErrSizeMismatch, w.size, source.Size)
+			core.ErrSizeMismatch, w.size, source.GetTotalSize())
 	}
 	if chosen.Attributes.ContentType == "" {
 		chosen.Attributes.ContentType = source.Attributes.ContentType
@@ -183,7 +183,13 @@ func (s *Session) ApplyWrite(ctx context.Context, write *Write, upload *volume.P
 	default:
 		write.SaveResult, write.Err = files.Link(ctx, write.buildLink())
 	}
-	if write.needsRecall() {
+	s.RecallWrite(ctx, write)
+}
+
+// RecallWrite takes a write that has ended. If its failure is a final answer that an earlier attempt may contradict, it
+// replaces the outcome by the result of that attempt, or else records the failure for all attempts.
+func (s *Session) RecallWrite(ctx context.Context, write *Write) {
+	if write.refusal == nil && write.needsRecall() {
 		write.SaveOutcome = s.gate.volume.RecallAll(ctx, []volume.Refusal{write.buildRefusal()})[0]
 	}
 	s.hideDeduplication(write)

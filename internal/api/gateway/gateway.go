@@ -27,7 +27,7 @@ const busyRequestCount = 128
 
 // Config holds the front ends, of which any may be nil, and the node's probes.
 type Config struct {
-	Native     http.Handler // /v1/files and /v1/batch
+	Native     http.Handler // /v1/files, /v1/batch, /v1/trees and /v1/tree-lease
 	Admin      http.Handler // the rest of /v1/
 	OCI        http.Handler // /v2/
 	StatusPage http.Handler // /-/ui
@@ -130,7 +130,8 @@ func (g *gateway) selectFrontEnd(r *http.Request) (name string, handler http.Han
 	case path == "/" && r.URL.RawQuery == "" && r.Header["Authorization"] == nil &&
 		strings.Contains(r.Header.Get("Accept"), "text/html"):
 		return "ui", http.RedirectHandler("/-/ui", http.StatusFound)
-	case isUnder(path, wire.FilesRoute), isUnder(path, wire.BatchRoute):
+	case isUnder(path, wire.FilesRoute), isUnder(path, wire.BatchRoute), isUnder(path, wire.TreesRoute),
+		isUnder(path, wire.LeaseRoute):
 		return "native", g.Native
 	case isUnder(path, "/v1"):
 		return "admin", g.Admin
@@ -153,7 +154,8 @@ func (g *gateway) observeTraffic(frontEnd string, record *recorder, duration tim
 	if g.Traffic != nil && (frontEnd == "native" || frontEnd == "s3" || frontEnd == "oci") {
 		method, path := record.request.Method, record.request.URL.Path
 		request := traffic.Request{
-			IsRead:    method == http.MethodGet || method == http.MethodHead || path == wire.PackedReadRoute,
+			IsRead: method == http.MethodGet || method == http.MethodHead || path == wire.PackedReadRoute ||
+				path == wire.TreeReadRoute,
 			IsError:   record.status >= http.StatusInternalServerError || record.status == http.StatusTooManyRequests,
 			ByteCount: record.body.byteCount.Load() + record.sentBytes, Latency: duration,
 		}

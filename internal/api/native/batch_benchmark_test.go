@@ -51,7 +51,7 @@ func newLinkBatch(t testing.TB, route string) (serve func()) {
 	}
 	session, err := access.NewGate(acceptingVolume{}, nil).Admit(t.Context(), new(auth.NewToken("", auth.AllGrants)))
 	require.NoError(t, err)
-	frontEnd := handler{session}
+	frontEnd := handler{session: session}
 	return func() {
 		request := httptest.NewRequest(http.MethodPost, route, bytes.NewReader(body))
 		request.Header = http.Header{wire.KeyHeader: {"key"}, wire.KeyExpiresHeader: {"1"}}

@@ -66,6 +66,14 @@ func decodeLine(line []byte, operation *wire.Operation) error {
 	if line = bytes.TrimRight(line, " \t\r"); len(line) > maxLineLength {
 		return fmt.Errorf("line has %d bytes, the limit is %d", len(line), maxLineLength)
 	}
+	if err := decodeStrictJSON(line, operation); err != nil {
+		return err
+	}
+	return validateKind(operation.Kind)
+}
+
+// decodeStrictJSON accepts one object that has only the fields of value.
+func decodeStrictJSON(line []byte, value any) error {
 	if !utf8.Valid(line) { // The JSON decoder would substitute U+FFFD, and so name another path.
 		return errors.New("line is not valid UTF-8")
 	}
@@ -74,13 +82,13 @@ func decodeLine(line []byte, operation *wire.Operation) error {
 	}
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(operation); err != nil {
+	if err := decoder.Decode(value); err != nil {
 		return err
 	}
 	if len(bytes.TrimSpace(line[decoder.InputOffset():])) > 0 {
 		return errors.New("line has data after its JSON object")
 	}
-	return validateKind(operation.Kind)
+	return nil
 }
 
 func validateKind(kind string) error {

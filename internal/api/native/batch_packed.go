@@ -86,7 +86,7 @@ func newPackedResult(status int, failure api.ErrorBody) wire.PackedResult {
 }
 
 func describeContent(result *wire.PackedResult, file *core.File) {
-	result.SHA256, result.Size, result.Modified = file.Fingerprint.String(), file.Size, int64(file.Modified)
+	result.SHA256, result.Size, result.Modified = file.Fingerprint.String(), file.GetTotalSize(), int64(file.Modified)
 }
 
 func describeAttributes(result *wire.PackedResult, attributes core.Attributes) {

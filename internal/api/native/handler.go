@@ -1,5 +1,5 @@
-// Package native serves the file routes of the native HTTP API (docs/http-api.md). It routes by
-// string prefix, because http.ServeMux would normalize paths.
+// Package native serves the routes for files and trees of the native HTTP API (docs/http-api.md). It
+// routes by string prefix, because http.ServeMux would normalize paths.
 package native
 
 import (
@@ -10,16 +10,18 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/access"
+	"github.com/wutong-build/dedupvol/internal/api/treestream"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// NewHandler returns the handler of /v1/files and /v1/batch.
+// NewHandler returns the handler of /v1/files, /v1/batch, /v1/trees and /v1/tree-lease. The last two need access.Gate.WithTrees.
 func NewHandler(gate *access.Gate) http.Handler {
+	blocks := treestream.NewCache()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		session, err := api.Authenticate(r, gate)
 		if err == nil {
-			err = handler{session}.routeRequest(w, r)
+			err = handler{session, blocks}.routeRequest(w, r)
 		}
 		if errors.Is(err, core.ErrUnauthenticated) {
 			// wget sends its password only after this challenge. The routes that the status page calls
@@ -33,7 +35,10 @@ func NewHandler(gate *access.Gate) http.Handler {
 }
 
 // handler serves one authenticated request. A method that returns an error has sent nothing.
-type handler struct{ session *access.Session }
+type handler struct {
+	session *access.Session
+	blocks  *treestream.Cache
+}
 
 func (h handler) routeRequest(w http.ResponseWriter, r *http.Request) error {
 	if path, ok := strings.CutPrefix(r.URL.Path, wire.FilesRoute+"/"); ok {
@@ -44,6 +49,9 @@ func (h handler) routeRequest(w http.ResponseWriter, r *http.Request) error {
 			return h.serveWrite(w, r, path)
 		}
 		return rejectMethod(w, r, "GET, HEAD, PUT, DELETE")
+	}
+	if path, ok := strings.CutPrefix(r.URL.Path, wire.TreesRoute+"/"); ok {
+		return h.routeTreeRequest(w, r, path)
 	}
 	switch r.URL.Path {
 	case wire.FilesRoute:
@@ -62,7 +70,7 @@ func (h handler) routeRequest(w http.ResponseWriter, r *http.Request) error {
 		}
 		return h.serveBatch(w, r, &jsonFormat)
 	}
-	return fmt.Errorf("%w: route %.80q", core.ErrNotFound, r.URL.Path)
+	return h.routeLeaseRequest(w, r)
 }
 
 func rejectMethod(w http.ResponseWriter, r *http.Request, allowed string) error {

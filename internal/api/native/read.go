@@ -24,18 +24,27 @@ type fileBody struct {
 	Headers       map[string]string `json:"headers,omitempty"`
 	Created       time.Time         `json:"created,omitzero"`
 	Latin1Headers []string          `json:"latin1_headers,omitempty"`
+	Tree          *wire.TreeCounts  `json:"tree,omitempty"`
 }
 
 func newFileBody(file core.File) fileBody {
 	body := fileBody{
-		Path: file.Path, Size: file.Size, SHA256: file.Fingerprint.String(), Modified: file.Modified.Time(),
+		Path: file.Path, Size: file.GetTotalSize(), SHA256: file.Fingerprint.String(), Modified: file.Modified.Time(),
 		ContentType: decodeHeaderValue(file.Attributes.ContentType), Metadata: extractUserMetadata(file.Attributes),
 		Headers: extractStoredHeaders(file.Attributes), Latin1Headers: listLatin1Headers(file.Attributes),
 	}
 	if file.Created > core.NeverCreated {
 		body.Created = file.Created.Time()
 	}
+	if file.Tree != nil {
+		body.Tree = &wire.TreeCounts{EntryCount: file.Tree.EntryCount, FileCount: file.Tree.FileCount}
+	}
 	return body
+}
+
+func setDescription(header http.Header, file core.File) {
+	description, _ := json.Marshal(newFileBody(file)) // never fails for this type
+	header.Set(wire.FileDescriptionHeader, base64.StdEncoding.EncodeToString(description))
 }
 
 func (h handler) serveFile(w http.ResponseWriter, r *http.Request, text string) error {
@@ -45,8 +54,7 @@ func (h handler) serveFile(w http.ResponseWriter, r *http.Request, text string) 
 	}
 	return api.ServeEncodedFile(w, r, h.session, path, func(header http.Header, file core.File) {
 		if r.Header.Get(wire.DescribeFileHeader) == "true" {
-			description, _ := json.Marshal(newFileBody(file)) // never fails for this type
-			header.Set(wire.FileDescriptionHeader, base64.StdEncoding.EncodeToString(description))
+			setDescription(header, file)
 		}
 	})
 }

@@ -56,22 +56,16 @@ func (h handler) prepareWrite(request *writeRequest) access.Write {
 	return h.session.PrepareWrite(&decoded)
 }
 
-// applyWrite performs the write of a PUT or a DELETE. The result of a delete is nil.
-func (h handler) applyWrite(ctx context.Context, request *writeRequest) (*saveBody, error) {
-	write := h.prepareWrite(request)
-	if write.Err != nil {
-		return nil, write.Err
-	}
+// applyWrite performs the write of a PUT or a DELETE, and returns its error.
+func (h handler) applyWrite(ctx context.Context, request *writeRequest, write *access.Write) error {
 	upload := volume.PutRequest{Body: request.body, MaySkipBody: request.expectsContinue}
-	if request.trailed != nil {
+	if write.Err == nil && request.trailed != nil {
 		upload.Size, upload.Fingerprint = write.GetDeclaredContent()
 		mayLink := h.session.HasGrant(auth.Link, core.Path(request.Path))
 		if err := amendForTrailer(&upload, request.trailed, mayLink); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	if h.session.ApplyWrite(ctx, &write, &upload); write.Err != nil || request.Kind == wire.Delete {
-		return nil, write.Err
-	}
-	return newSaveBody(&write.SaveResult), nil
+	h.session.ApplyWrite(ctx, write, &upload)
+	return write.Err
 }

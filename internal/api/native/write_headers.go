@@ -18,34 +18,40 @@ import (
 const maxKeyLength = 128
 
 // serveWrite answers a PUT or a DELETE.
-func (h handler) serveWrite(w http.ResponseWriter, r *http.Request, path string) (err error) {
+func (h handler) serveWrite(w http.ResponseWriter, r *http.Request, path string) error {
 	if r.URL.RawQuery != "" || r.URL.ForceQuery {
 		// Ignoring the query would overwrite or delete the path before the question mark.
 		return fmt.Errorf("%w: %s takes no query; encode \"?\" in a path as %%3F", core.ErrInvalid, r.Method)
 	}
-	request := writeRequest{
-		Operation: wire.Operation{Kind: wire.Delete, Path: path}, precondition: api.ParsePrecondition(r.Header),
-	}
-	if request.idempotency, err = parseIdempotency(r.Header); err != nil {
+	request, err := parseWriteRequest(w, r, path)
+	if err != nil {
 		return err
-	}
-	if r.Method == http.MethodPut {
-		if err := request.parsePut(w, r); err != nil {
-			return err
-		}
 	}
 	api.RecordOperation(w, request.Kind)
-	saved, err := h.applyWrite(r.Context(), &request)
-	switch {
+	write := h.prepareWrite(&request)
+	switch err := h.applyWrite(r.Context(), &request, &write); {
 	case err != nil:
 		return err
-	case saved == nil:
+	case request.Kind == wire.Delete:
 		w.WriteHeader(http.StatusNoContent)
 	default:
-		w.Header().Set("Etag", `"`+saved.SHA256+`"`)
-		api.WriteJSON(w, http.StatusCreated, saved)
+		writeSaved(w, &write.SaveResult)
 	}
 	return nil
+}
+
+func writeSaved(w http.ResponseWriter, result *volume.SaveResult) {
+	saved := newSaveBody(result)
+	w.Header().Set("Etag", `"`+saved.SHA256+`"`)
+	api.WriteJSON(w, http.StatusCreated, saved)
+}
+
+func parseWriteRequest(w http.ResponseWriter, r *http.Request, path string) (request writeRequest, err error) {
+	request.Operation, request.precondition = wire.Operation{Kind: wire.Delete, Path: path}, api.ParsePrecondition(r.Header)
+	if request.idempotency, err = parseIdempotency(r.Header); err == nil && r.Method == http.MethodPut {
+		err = request.parsePut(w, r)
+	}
+	return request, err
 }
 
 // parsePut decodes the three forms of PUT: an upload, a digest-only save and a copy.

@@ -59,6 +59,7 @@ var codesByClass = map[string]errorCode{
 	"incomplete_body":       incompleteBody,
 	"invalid_argument":      invalidArgument,
 	"invalid_path":          {http.StatusBadRequest, "InvalidURI"},
+	"is_tree":               {http.StatusForbidden, "InvalidObjectState"},
 	"key_expired":           requestTimeout,
 	"no_space":              insufficientStorage,
 	"no_space_unrecorded":   insufficientStorage,

@@ -14,6 +14,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
+// treeContentType marks a directory tree in the response to HeadObject.
+const treeContentType = "application/vnd.dedupvol.tree"
+
 var getObjectParameters = []string{
 	"partNumber", "response-cache-control", "response-content-disposition", "response-content-encoding",
 	"response-content-language", "response-content-type", "response-expires",
@@ -47,7 +50,10 @@ func (s *objectSource) Stat(ctx context.Context, path core.Path) (core.File, err
 	if err != nil {
 		return file, err
 	}
-	s.translateRequest(file)
+	if s.translateRequest(file); file.Tree != nil { // Clients ask before a delete, and only GetObject can explain a refusal.
+		file.Size, file.Tree, file.Attributes.ContentType = file.GetTotalSize(), nil, treeContentType
+		return file, nil
+	}
 	file, s.md5, err = s.resolveMD5(file)
 	s.translateRequest(file) // The path may have changed.
 	return file, err

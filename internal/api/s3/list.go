@@ -150,7 +150,7 @@ func (c *call) listObjects() error {
 	for _, file := range listing.Files {
 		entry := objectEntry{
 			Key: page.encodeKey(getKey(file.Path)), LastModified: formatTime(file.Modified),
-			ETag: formatETag(file), StorageClass: storageClass, Size: file.Size,
+			ETag: formatETag(file), StorageClass: storageClass, Size: file.GetTotalSize(),
 		}
 		if c.query.Get("metadata") == "true" {
 			entry.UserMetadata = listMetadata(file.Attributes)

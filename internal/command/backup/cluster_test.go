@@ -40,7 +40,7 @@ type testCluster struct {
 func newGateway(cluster *nodetest.Cluster) http.Handler {
 	node, logger := cluster.Nodes[0], slog.New(slog.DiscardHandler)
 	return gateway.New(gateway.Config{
-		Native: native.NewHandler(access.NewGate(node.Volume, node.Mirror)),
+		Native: native.NewHandler(access.NewGate(node.Volume, node.Mirror).WithTrees(node.Trees)),
 		OCI: oci.NewHandler(oci.Config{
 			Volume: node.Volume, Tokens: node.Mirror, Policies: node.Mirror, Logger: logger,
 		}),

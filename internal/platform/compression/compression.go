@@ -4,6 +4,7 @@ package compression
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -59,6 +60,22 @@ func CompressBlock(data, destination []byte) []byte {
 		return nil
 	}
 	return frame
+}
+
+// AppendFrame appends one frame with data to destination. It does not verify the frame, so its reader must.
+func AppendFrame(destination, data []byte) []byte {
+	encoder := encoders.acquire()
+	defer encoders.release(encoder)
+	return encoder.EncodeAll(data, destination)
+}
+
+// GetDeclaredSize returns the size of the content that the header of frame states, or else defaultSize.
+func GetDeclaredSize(frame []byte, defaultSize int64) int64 {
+	var header zstd.Header
+	if header.Decode(frame) != nil || !header.HasFCS {
+		return defaultSize
+	}
+	return int64(min(header.FrameContentSize, math.MaxInt64))
 }
 
 // CompressParts is CompressBlock with a lower latency and a slightly lower ratio. It compresses the parts

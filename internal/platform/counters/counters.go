@@ -27,6 +27,9 @@ var (
 	Snapshots     = newCounter("snapshots", "Snapshots of the node that a replica has accepted.", "recipient")
 )
 
+// TreeBlocks counts the compressed blocks of directory trees by their origin: "built" or "shared".
+var TreeBlocks = newCounter("tree_blocks", "Blocks of directory trees that readers have requested.", "origin")
+
 // The counters of a file system that WrapFS has returned.
 var (
 	diskSyncs = newCounter("disk_syncs", "Calls of fsync and fdatasync.", "cause")

@@ -21,7 +21,7 @@ func Start(t testing.TB) (cluster *nodetest.Cluster, urls []string) {
 	logger := slog.New(slog.DiscardHandler)
 	for _, node := range cluster.Nodes {
 		server := httptest.NewServer(gateway.New(gateway.Config{
-			Native: native.NewHandler(access.NewGate(node.Volume, node.Mirror)), CheckReady: node.CheckReady,
+			Native: native.NewHandler(access.NewGate(node.Volume, node.Mirror).WithTrees(node.Trees)), CheckReady: node.CheckReady,
 			Admin: admin.NewHandler(admin.Config{
 				Operations: node, Control: node.Control, Mirror: node.Mirror, Router: node.Router, Volume: node.Volume,
 				Logger: logger,

@@ -1,0 +1,124 @@
+package treestream
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/tree"
+)
+
+// ReadBlock returns the concatenated bytes that selections name in version, as zstd frames that nobody may change.
+func (c *Cache) ReadBlock(ctx context.Context, version *trees.Version, selections []wire.TreeSelection) ([]byte, error) {
+	contents, size, err := selectContents(ctx, version, selections)
+	if err != nil || size == 0 {
+		return nil, err
+	}
+	key := sha256.New()
+	key.Write([]byte("contents"))
+	for index := range contents {
+		key.Write(contents[index].Fingerprint[:])
+	}
+	return c.getBlock(ctx, blockKey(key.Sum(nil)), size, func(data []byte) ([]byte, error) {
+		output := bytes.NewBuffer(data)
+		for _, outcome := range version.ReadContents(ctx, contents, false) {
+			if err := writeOutcome(output, &outcome); err != nil {
+				return nil, err
+			}
+		}
+		return output.Bytes(), nil
+	})
+}
+
+func writeOutcome(output io.Writer, outcome *volume.ReadOutcome) (err error) {
+	switch {
+	case outcome.Err != nil:
+		return outcome.Err
+	case outcome.Body != nil:
+		_, err = io.Copy(output, outcome.Body)
+	default:
+		_, err = output.Write(outcome.Data)
+	}
+	return err
+}
+
+// selectContents returns the nonempty files and the nodes that selections name, and their total size.
+func selectContents(
+	ctx context.Context, version *trees.Version, selections []wire.TreeSelection,
+) (contents []tree.Content, size int64, _ error) {
+	reader, err := version.NewReader(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := checkSelections(selections, version.File.Tree.EntryCount); err != nil {
+		return nil, 0, err
+	}
+	for _, selection := range selections {
+		if selection.EntryCount == 0 {
+			node, err := reader.FindNode(ctx, selection.Level, selection.Path)
+			if err != nil {
+				return nil, 0, classifyAbsence(err, version, selection.Path)
+			}
+			contents, size = append(contents, tree.Content{Fingerprint: node.Fingerprint, Size: node.NodeSize}), size+node.NodeSize
+			continue
+		}
+		for member, err := range reader.WalkRange(ctx, selection.FirstIndex, selection.EntryCount) {
+			switch {
+			case err != nil:
+				return nil, 0, err
+			case member.Size > wire.MaxPackedFileSize:
+				return nil, 0, fmt.Errorf("%w: member %q has %d bytes, and a block has files of at most %d; use GET",
+					core.ErrTooLarge, member.Path, member.Size, wire.MaxPackedFileSize)
+			case member.Size > 0:
+				contents, size = append(contents, getContent(&member)), size+member.Size
+			}
+		}
+	}
+	if size > wire.MaxTreeReadBytes {
+		return nil, 0, fmt.Errorf("%w: the selections have %d bytes, over %d", core.ErrTooLarge, size, wire.MaxTreeReadBytes)
+	}
+	return contents, size, nil
+}
+
+func checkSelections(selections []wire.TreeSelection, entryCount int64) error {
+	var itemCount int64
+	for index, selection := range selections {
+		if selection.FirstIndex < 0 || selection.EntryCount < 0 || selection.EntryCount > entryCount-selection.FirstIndex {
+			return fmt.Errorf("%w: selection %d has %d entries from index %d, but the tree has %d",
+				core.ErrInvalid, index+1, selection.EntryCount, selection.FirstIndex, entryCount)
+		}
+		if itemCount += max(selection.EntryCount, 1); itemCount > wire.MaxTreeItems {
+			return fmt.Errorf("%w: the selections have over %d entries and nodes", core.ErrTooLarge, wire.MaxTreeItems)
+		}
+	}
+	return nil
+}
+
+func getContent(member *tree.Member) tree.Content {
+	return tree.Content{Fingerprint: member.Fingerprint, Size: member.Size}
+}
+
+func classifyAbsence(err error, version *trees.Version, path string) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: tree %q has no member %.200q", core.ErrNotFound, version.File.Path, path)
+	}
+	return err
+}
+
+// FindMember returns the member at path, or core.ErrNotFound. It follows no symbolic link.
+func FindMember(ctx context.Context, version *trees.Version, path string) (tree.Member, error) {
+	reader, err := version.NewReader(ctx)
+	if err != nil {
+		return tree.Member{}, err
+	}
+	member, err := reader.Lookup(ctx, path)
+	return member, classifyAbsence(err, version, path)
+}
