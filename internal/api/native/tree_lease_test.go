@@ -29,7 +29,9 @@ type testTree struct {
 	nodes []*tree.Node
 }
 
-func buildTree(t *testing.T, contents ...string) (built testTree) {
+func buildTree(t *testing.T, contents ...string) testTree { return buildNamedTree(t, "", contents) }
+
+func buildNamedTree(t *testing.T, suffix string, contents []string) (built testTree) {
 	built.contents = contents
 	builder := tree.NewBuilder(func(node *tree.Node) error {
 		built.nodes = append(built.nodes, node)
@@ -39,7 +41,7 @@ func buildTree(t *testing.T, contents ...string) (built testTree) {
 	require.NoError(t, builder.Add(tree.Entry{Type: tree.Directory}))
 	for index, content := range contents {
 		require.NoError(t, builder.Add(tree.Entry{
-			Path: fmt.Sprintf("f%d", index), Type: tree.File, Size: int64(len(content)), Fingerprint: sha256.Sum256([]byte(content)),
+			Path: fmt.Sprintf("f%d%s", index, suffix), Type: tree.File, Size: int64(len(content)), Fingerprint: sha256.Sum256([]byte(content)),
 		}))
 	}
 	_, err := builder.Finish(nil)
@@ -142,7 +144,9 @@ func TestTreesByLeases(t *testing.T) {
 
 // checkHashesGiveNoAccess has all nodes of a tree, and expects the same answers whether or not its files are stored.
 func checkHashesGiveNoAccess(t *testing.T, root, job, _ caller) {
-	secret := generateTree(t, 1)
+	suffix := strings.Repeat("n", 250)
+	secret := buildNamedTree(t, suffix, generateTree(t, 1).contents)
+	require.Greater(t, secret.nodes[1].NodeSize, int64(wire.MinProofSize))
 	attemptSaves := func() (answers []any) {
 		lease, opened := job.openLease("private/secret", "team/stolen")
 		require.Empty(t, opened.Root)
@@ -152,7 +156,7 @@ func checkHashesGiveNoAccess(t *testing.T, root, job, _ caller) {
 		}
 		for index, content := range secret.contents {
 			item := newDataItem(content)
-			item.Data, item.BasePath = nil, fmt.Sprintf("f%d", index)
+			item.Data, item.BasePath = nil, fmt.Sprintf("f%d%s", index, suffix)
 			basePaths = append(basePaths, item)
 		}
 		job.stageItems(lease, nodeFiles...) // The lease now holds the bytes of each node as a file.
