@@ -143,7 +143,7 @@ func (s *simulation) checkEverythingIsReclaimed() {
 		}
 		for _, i := range s.instances {
 			if paths := i.disk.listBlobFiles(); len(paths) > 0 {
-				return fmt.Errorf("%s still has %v", i.name, paths)
+				return errors.Join(fmt.Errorf("%s still has %v", i.name, paths), s.callAnyNode(checkNoTreeRows))
 			}
 		}
 		if err := s.callAnyNode(checkNoTreeRows); err != nil {
