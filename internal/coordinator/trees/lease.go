@@ -152,7 +152,7 @@ func classifyLeaseError(err error) error {
 func (l *Lease) GetLifetime() time.Duration { return leaseEpochCount * l.coordinator.epochs.Interval() }
 
 func (l *Lease) newStageCall(epoch core.Epoch, items []namespace.StagedItem) namespace.StageCall {
-	return namespace.StageCall{Lease: l.key, Lifetime: l.GetLifetime(), Epoch: epoch, Generation: l.generation, Items: items}
+	return namespace.StageCall{Lease: l.key, Lifetime: leaseEpochCount, Epoch: epoch, Generation: l.generation, Items: items}
 }
 
 func (l *Lease) sendStage(ctx context.Context, epoch core.Epoch, items []namespace.StagedItem) error {

@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"iter"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -41,10 +40,10 @@ func ParseLeaseKey(text string) (_ LeaseKey, isValid bool) {
 	return LeaseKey{Group: formatGroup(core.RefID(decoded[idSize:])), ID: binary.BigEndian.Uint64(decoded)}, true
 }
 
-// StageCall writes holds, and lets the lease expire after Lifetime.
+// StageCall writes holds, and lets the lease expire after Lifetime whole epochs.
 type StageCall struct {
 	Lease    LeaseKey
-	Lifetime time.Duration
+	Lifetime core.Epoch
 	// Epoch is the lowest of the evidence for Items, and Generation that of the lease. core.ErrFenced means that one of
 	// them is too old.
 	Epoch      core.Epoch
@@ -128,4 +127,14 @@ func (c Client) ScanHolds(ctx context.Context) iter.Seq2[[]fsm.Record[Hold], err
 // ScanLists yields all child lists, also the dropped ones that are still lenders.
 func (c Client) ScanLists(ctx context.Context) iter.Seq2[[]fsm.Record[ChildList], error] {
 	return fsm.ScanTable[ChildList](ctx, c.router, shard.Namespace, listTable)
+}
+
+// ScanGroupHolds is ScanHolds for one group.
+func (c Client) ScanGroupHolds(ctx context.Context, group core.Path) iter.Seq2[[]fsm.Record[Hold], error] {
+	return fsm.ScanKey[Hold](ctx, c.router, shard.Namespace, fsm.Row{Table: holdTable, Key: shard.Key(group)})
+}
+
+// ScanGroupLists is ScanLists for one group.
+func (c Client) ScanGroupLists(ctx context.Context, group core.Path) iter.Seq2[[]fsm.Record[ChildList], error] {
+	return fsm.ScanKey[ChildList](ctx, c.router, shard.Namespace, fsm.Row{Table: listTable, Key: shard.Key(group)})
 }

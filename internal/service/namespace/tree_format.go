@@ -1,8 +1,6 @@
 package namespace
 
 import (
-	"time"
-
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
@@ -19,7 +17,7 @@ import (
 const (
 	// leaseTable holds a Lease for each lease ID.
 	leaseTable = 20 | fsm.WithID
-	// leaseExpiryTable lists the leases, partitioned by the period of Lease.Expires.
+	// leaseExpiryTable lists the leases, partitioned by Lease.Expires.
 	leaseExpiryTable = 21 | fsm.Partitioned | fsm.WithID
 	// holdTable holds a Hold for each ref ID.
 	holdTable = 22 | fsm.WithID
@@ -60,8 +58,9 @@ type Target struct {
 
 // Lease is a save or a read of a tree in progress.
 type Lease struct {
-	// Expires is zero once the lease has ended, while holds remain.
-	Expires core.Timestamp
+	// Expires is the last epoch of the lease, so no wrong clock prolongs it. It is zero once the lease has ended, while
+	// holds remain.
+	Expires core.Epoch
 	Owner   string
 	// Path is the target of a save, and empty for a read.
 	Path core.Path
@@ -180,7 +179,7 @@ type refState struct {
 // stageRequest without Items only renews the lease.
 type stageRequest struct {
 	Lease    uint64
-	Lifetime time.Duration
+	Lifetime core.Epoch
 	// Value is the new lease of openLeaseCommand. stageCommand sets only its Generation.
 	Value Lease
 	Items []StagedItem
@@ -191,5 +190,5 @@ type stageRequest struct {
 type closeLeaseRequest struct {
 	Lease uint64
 	// MaxExpires, if nonzero, spares a lease that was renewed beyond it.
-	MaxExpires core.Timestamp
+	MaxExpires core.Epoch
 }

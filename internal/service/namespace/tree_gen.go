@@ -1695,7 +1695,11 @@ func (z *stageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 5
 	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Lease)
-	o = msgp.AppendDuration(o, z.Lifetime)
+	o, err = z.Lifetime.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lifetime")
+		return
+	}
 	o, err = z.Value.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Value")
@@ -1730,7 +1734,7 @@ func (z *stageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Lifetime, bts, err = msgp.ReadDurationBytes(bts)
+		bts, err = z.Lifetime.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lifetime")
 			return
@@ -1789,7 +1793,7 @@ func (z *stageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *stageRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.DurationSize + z.Value.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + z.Lifetime.Msgsize() + z.Value.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}

@@ -83,7 +83,7 @@ func insertHolds(tx *fsm.Transaction, group shard.Key, request *stageRequest, le
 		acquisition := &TreeAcquisition{Target: item.Hold.Target, Epoch: tx.Epoch(), List: item.List, Mark: item.Hold.Mark}
 		queueTreeAcquisition(tx, group, row.ID, acquisition)
 	}
-	lease.Expires = tx.Time().Add(request.Lifetime)
+	lease.Expires = tx.LoggedEpoch() + request.Lifetime
 	setLease(tx, group, request.Lease, lease)
 	return nil
 }
@@ -133,10 +133,9 @@ func expireLeases(ctx context.Context, leader *multiraft.Leader) {
 	type closeCall = fsm.Call[closeLeaseRequest, codec.Empty]
 	multiraft.Queue[closeCall]{
 		Table:       leaseExpiryTable,
-		GetDueBound: func(ctx context.Context) uint64 { return getCurrentPeriod(ctx, leader) },
+		GetDueBound: func(context.Context) uint64 { return uint64(leader.Router().Endpoint().Epochs().Now()) },
 		Decode: func(_ *fsm.Reader, row fsm.Row, _ []byte) closeCall {
-			periodEnd := core.Timestamp((row.Partition+1)*expiryPeriod - 1)
-			request := closeLeaseRequest{Lease: binary.BigEndian.Uint64(row.ID[:]), MaxExpires: periodEnd}
+			request := closeLeaseRequest{Lease: binary.BigEndian.Uint64(row.ID[:]), MaxExpires: core.Epoch(row.Partition)}
 			return closeCall{Header: fsm.Header{Key: row.Key}, Request: request}
 		},
 		Process: func(ctx context.Context, calls []closeCall) {
@@ -213,7 +212,7 @@ func makeLeaseRow(group shard.Key, leaseID uint64) fsm.Row {
 
 func makeLeaseExpiryRow(group shard.Key, leaseID uint64, lease Lease) fsm.Row {
 	row := makeLeaseRow(group, leaseID)
-	row.Table, row.Partition = leaseExpiryTable, uint64(lease.Expires/expiryPeriod)
+	row.Table, row.Partition = leaseExpiryTable, uint64(lease.Expires)
 	return row
 }
 

@@ -101,3 +101,38 @@ func (l *ChildList) ListLiveRefs(id core.RefID) (refs []UsedRef) {
 	}
 	return refs
 }
+
+// ListUsedRefs returns the IDs of the refs that l owns or borrows, unless it is dropped. id is that of l.
+func (l *ChildList) ListUsedRefs(id core.RefID) (refs []core.RefID) {
+	if l.IsDropped {
+		return nil
+	}
+	for position := range l.Refs {
+		refs = append(refs, deriveRefID(id, position))
+	}
+	for _, loan := range l.Loans {
+		for _, position := range loan.Positions {
+			refs = append(refs, deriveRefID(loan.Lender, int(position)))
+		}
+	}
+	return refs
+}
+
+// FindWrongUseCounts returns the refs whose use counts differ from the number of their users. lists are those of a group.
+func FindWrongUseCounts(lists []fsm.Record[ChildList]) (wrong []core.RefID) {
+	differences := map[core.RefID]int64{}
+	for _, list := range lists {
+		for position, ref := range list.Value.Refs {
+			differences[deriveRefID(list.ID, position)] += ref.UseCount
+		}
+		for _, id := range list.Value.ListUsedRefs(list.ID) {
+			differences[id]--
+		}
+	}
+	for id, difference := range differences {
+		if difference != 0 {
+			wrong = append(wrong, id)
+		}
+	}
+	return wrong
+}

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -23,7 +22,7 @@ import (
 
 const testGroup = shard.Key(core.HiddenPrefix + "tree/group")
 
-const testLifetime = 2 * time.Minute
+const testLifetime = 12
 
 func newTreeMachine() *fsm.Machine { return NewMachine(MachineConfig{}).Machine }
 
@@ -57,7 +56,7 @@ func runTreeCommand(s *fsm.Standalone, command scripttest.Command) (output strin
 		_, err = stageCommand.CallStandalone(s, header,
 			&stageRequest{Lease: lease, Lifetime: testLifetime, Items: []StagedItem{item}})
 	case "close":
-		request := &closeLeaseRequest{Lease: lease, MaxExpires: core.Timestamp(command.GetNumber("max-expires"))}
+		request := &closeLeaseRequest{Lease: lease, MaxExpires: command.GetEpoch("max-expires")}
 		_, err = closeLeaseCommand.CallStandalone(s, header, request)
 	case "deliver":
 		err = TreeAcquisitions.AcknowledgeStandalone(s, testGroup, makeHoldRow(testGroup, lease, &item).ID)
@@ -190,6 +189,10 @@ func TestVersionsKeepExactlyTheirFilesAndReleaseEachRefOnce(t *testing.T) {
 				dropVersion(random.IntN(len(liveNames)))
 			}
 			used := listUsedFiles(t, s.NewReader())
+			lists := scanRecords[ChildList](t, s.NewReader(), listTable)
+			require.Empty(t, FindWrongUseCounts(lists))
+			lists[0].Value.Refs[0].UseCount++
+			require.Equal(t, []core.RefID{deriveRefID(lists[0].ID, 0)}, FindWrongUseCounts(lists))
 			require.Len(t, used, len(expected))
 			for name := range expected {
 				require.ElementsMatch(t, expected[name], used[name], "seed %d", seed)
