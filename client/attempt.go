@@ -80,6 +80,7 @@ func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) erro
 	setLastReadHeader(ctx, message.Header)
 	setVerificationHeader(ctx, message.Header)
 	setRequestIDHeader(ctx, message.Header)
+	setLeaseHeader(ctx, message.Header)
 	if call.mayWait && c.checkHeartbeats(ctx, a.endpoint) {
 		requestHeartbeats(message.Header, c.getHeartbeatInterval())
 		a.expectsHeartbeats.Store(true)

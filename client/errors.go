@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/wutong-build/dedupvol/internal/api/wire"
 )
 
 // The errors that callers distinguish with errors.Is.
@@ -30,6 +32,9 @@ var (
 	ErrCorrupt = errors.New("content is corrupt")
 	// ErrFailedDependency means that a write of a batch did not run, because one that had to precede it failed.
 	ErrFailedDependency = errors.New("failed dependency")
+	// ErrIsTree means that a path names a directory tree, which OpenTree reads, and ErrNotTree that it names a file.
+	ErrIsTree  = errors.New("is a tree")
+	ErrNotTree = errors.New("not a tree")
 	// ErrNoProgress means that Config.RetryTimeout has expired.
 	ErrNoProgress = errors.New("no progress")
 	// ErrOutcomeUnknown means that a write may have taken effect. After any other error it has not.
@@ -38,6 +43,7 @@ var (
 	errHashRequired   = errors.New("hash required")
 	errIncompleteBody = errors.New("incomplete body")
 	errKeyExpired     = errors.New("idempotency key expired")
+	errLeaseEnded     = errors.New("lease ended")
 	errWrongProtocol  = errors.New("wrong protocol")
 )
 
@@ -46,12 +52,14 @@ var errorsByCode = map[string]error{
 	"forbidden": ErrForbidden, "hash_mismatch": ErrHashMismatch, "outcome_unknown": ErrOutcomeUnknown,
 	"key_expired": errKeyExpired, "immutable": ErrImmutable, "quota_exceeded": ErrQuotaExceeded,
 	"corrupt": ErrCorrupt, "hash_required": errHashRequired, "failed_dependency": ErrFailedDependency,
-	"incomplete_body": errIncompleteBody,
+	"incomplete_body": errIncompleteBody, wire.IsTreeCode: ErrIsTree, wire.NotTreeCode: ErrNotTree,
+	wire.LeaseEndedCode: errLeaseEnded,
 }
 
 // codesByStatus classifies the responses to HEAD, which have no body.
 var codesByStatus = map[int]string{
 	http.StatusNotFound: "not_found", http.StatusForbidden: "forbidden", http.StatusUnauthorized: "unauthenticated",
+	http.StatusConflict: wire.IsTreeCode,
 }
 
 // Error is an error response of the server. Put also returns one for a wrong WriteOptions.SHA256 that it finds itself.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -36,6 +37,8 @@ type File struct {
 	// Latin1Headers names the attributes, such as "x-amz-meta-author", that an S3 client has stored in ISO 8859-1, and
 	// that the other fields hold in UTF-8. Stat and Get omit it.
 	Latin1Headers []string `json:"latin1_headers,omitempty"`
+	// Tree is nil unless the path names a directory tree. SHA256 is then that of its root node, and Size sums its members.
+	Tree *TreeCounts `json:"tree,omitempty"`
 }
 
 // ReadOptions holds the optional parameters of Get. A nil pointer means the zero value.
@@ -49,9 +52,16 @@ type ReadOptions struct {
 	NeedsAllAttributes bool
 }
 
-// Stat returns the file at path, or ErrNotFound.
+// Stat returns the file or the tree at path, or ErrNotFound.
 func (c *Client) Stat(ctx context.Context, path string) (file File, err error) {
 	reply, err := c.sendRequest(ctx, &request{method: http.MethodHead, route: formatFileRoute(path)})
+	// The path may change its kind between two requests.
+	for attemptCount := 0; errors.Is(err, ErrIsTree) && attemptCount < maxTreeAttempts; attemptCount++ {
+		if file, err = c.StatTree(ctx, path); !errors.Is(err, ErrNotTree) {
+			return file, err
+		}
+		reply, err = c.sendRequest(ctx, &request{method: http.MethodHead, route: formatFileRoute(path)})
+	}
 	if err == nil {
 		file, _, err = decodeFile(path, reply.response)
 	}
@@ -71,14 +81,21 @@ func decodeFile(path string, response *http.Response) (file File, offset int64, 
 	} else if isFramed(response) {
 		file.Size, err = strconv.ParseInt(header.Get(wire.SizeHeader), 10, 64)
 	}
-	if description := header.Get(wire.FileDescriptionHeader); description != "" && err == nil {
-		file = File{}
-		err = json.NewDecoder(base64.NewDecoder(base64.StdEncoding, strings.NewReader(description))).Decode(&file)
+	if header[wire.FileDescriptionHeader] != nil && err == nil {
+		file, err = decodeDescription(header)
 	}
 	if err != nil || file.Size < 0 || len(file.SHA256) != 2*sha256.Size {
 		return File{}, 0, fmt.Errorf("the response of %s lacks a valid size or SHA-256", response.Request.URL.Host)
 	}
 	return file, offset, nil
+}
+
+func decodeDescription(header http.Header) (file File, err error) {
+	description := strings.NewReader(header.Get(wire.FileDescriptionHeader))
+	if err = json.NewDecoder(base64.NewDecoder(base64.StdEncoding, description)).Decode(&file); err != nil {
+		return file, fmt.Errorf("decode %s: %w", wire.FileDescriptionHeader, hideEOF(err))
+	}
+	return file, nil
 }
 
 // Reader reads one version of a file. If its node fails, it resumes on another, or fails with

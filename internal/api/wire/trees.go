@@ -22,10 +22,11 @@ const (
 	// LeaseHeader has a LeaseResponse.Lease.
 	LeaseHeader = "X-Tree-Lease"
 	// BaseHeader has the percent-encoded path of the base, in a save without a lease.
-	BaseHeader     = "X-Tree-Base"
+	BaseHeader = "X-Tree-Base"
+	// TarContentType is that of a whole tree.
 	TarContentType = "application/x-tar"
 
-	// IsTreeCode, with status 409, refuses the read of a tree as a file, and NotTreeCode that of a file as a tree.
+	// IsTreeCode refuses the read of a tree as a file, and NotTreeCode that of a file as a tree. Both have status 409.
 	IsTreeCode  = "is_tree"
 	NotTreeCode = "not_tree"
 	// LeaseEndedCode has status 410. The save or the read must start again.

@@ -28,3 +28,12 @@ func AppendTime(times []byte, modified time.Time) []byte {
 func DecodeTime(data [TimeSize]byte) time.Time {
 	return time.Unix(0, int64(binary.BigEndian.Uint64(data[:]))).UTC()
 }
+
+// DecodeTimes decodes a whole file of times, whose length must be a multiple of TimeSize.
+func DecodeTimes(data []byte) []time.Time {
+	times := make([]time.Time, len(data)/TimeSize)
+	for index := range times {
+		times[index] = DecodeTime([TimeSize]byte(data[index*TimeSize:]))
+	}
+	return times
+}

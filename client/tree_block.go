@@ -1,0 +1,206 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/core/tree"
+)
+
+// A block is what one request reads: up to maxBlockSize bytes of nodes or of small files.
+const (
+	maxBlockSize = 4 << 20
+	// maxBlockFileCount and maxBlockNodeCount spread the work on tiny items over the nodes, and over the client's cores.
+	maxBlockFileCount = 1024
+	maxBlockNodeCount = 256
+)
+
+// blockItem is a node, or a nonempty file.
+type blockItem struct {
+	tree.Content
+	selection wire.TreeSelection
+}
+
+// divideBySize returns consecutive runs of items that have at most maxCount items and, unless they have one, maxSize.
+func divideBySize[Item any](items []Item, maxCount int, maxSize int64, getSize func(*Item) int64) (runs [][]Item) {
+	start, size := 0, int64(0)
+	for index := range items {
+		itemSize := getSize(&items[index])
+		if index > start && (index-start == maxCount || size+itemSize > maxSize) {
+			runs, start, size = append(runs, items[start:index:index]), index, 0
+		}
+		size += itemSize
+	}
+	if start < len(items) {
+		runs = append(runs, items[start:])
+	}
+	return runs
+}
+
+// runParallel calls process for up to parallelism of items at once, and stops at the first error.
+func runParallel[Item any](
+	ctx context.Context, parallelism int, items []Item, process func(context.Context, Item) error,
+) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(parallelism)
+	for _, item := range items {
+		workers.Go(func() error {
+			if err := context.Cause(ctx); err != nil {
+				return err
+			}
+			return process(ctx, item)
+		})
+	}
+	return workers.Wait()
+}
+
+// readBlock returns the verified bytes of each of items, from the cache or else with one request.
+func (t *Tree) readBlock(ctx context.Context, items []blockItem) ([][]byte, error) {
+	contents := make([][]byte, len(items))
+	var missingIndexes []int
+	var missing []blockItem
+	for index, item := range items {
+		if contents[index] = readCached(t.options.Cache, item.Fingerprint, item.Size); contents[index] == nil {
+			missingIndexes, missing = append(missingIndexes, index), append(missing, item)
+		}
+	}
+	if len(missing) == 0 {
+		return contents, nil
+	}
+	downloaded, err := t.downloadBlock(ctx, missing)
+	for position, data := range downloaded {
+		contents[missingIndexes[position]] = data
+		writeCached(t.options.Cache, missing[position].Fingerprint, data)
+	}
+	return contents, err
+}
+
+func (t *Tree) downloadBlock(ctx context.Context, items []blockItem) (contents [][]byte, _ error) {
+	body := encodeSelections(items)
+	err := t.lease.use(ctx, func(ctx context.Context) error {
+		call := &request{method: http.MethodPost, route: wire.TreeReadRoute, header: http.Header{}, data: body}
+		call.header.Set("Content-Type", wire.PackedContentType)
+		call.isLong, call.isStateless = true, true
+		call.firstEndpoint = t.client.selectEndpointByKey(items[0].Fingerprint)
+		reply, err := t.client.sendRequest(ctx, call)
+		if err == nil {
+			contents, err = splitBlock(reply.data, items)
+		}
+		return err
+	})
+	return contents, err
+}
+
+// encodeSelections joins the selections of neighboring files.
+func encodeSelections(items []blockItem) (body []byte) {
+	for len(items) > 0 {
+		selection := items[0].selection
+		for items = items[1:]; len(items) > 0 && selection.EntryCount > 0 &&
+			items[0].selection.FirstIndex == selection.FirstIndex+selection.EntryCount; items = items[1:] {
+			selection.EntryCount++
+		}
+		body, _ = selection.MarshalMsg(body) // never fails for this type
+	}
+	return body
+}
+
+func splitBlock(frames []byte, items []blockItem) (contents [][]byte, _ error) {
+	var size int64
+	for _, item := range items {
+		size += item.Size
+	}
+	decoded := decodeInto(frames, make([]byte, 0, size+decoderSlack))
+	if decoded.err != nil {
+		return nil, decoded.err
+	}
+	if int64(len(decoded.unread)) != size {
+		return nil, fmt.Errorf("the response has %d bytes, expected %d", len(decoded.unread), size)
+	}
+	for _, item := range items {
+		data := decoded.unread[:item.Size:item.Size]
+		if actual := Fingerprint(sha256.Sum256(data)); actual != item.Fingerprint {
+			return nil, fmt.Errorf("%w: received SHA-256 %s, expected %s", ErrHashMismatch, actual, item.Fingerprint)
+		}
+		contents, decoded.unread = append(contents, data), decoded.unread[item.Size:]
+	}
+	return contents, nil
+}
+
+// selectEndpointByKey sends the equal requests of all clients to one node, which can then cache its response. It
+// returns nil if all preferred endpoints are quarantined.
+func (c *Client) selectEndpointByKey(key Fingerprint) (best *endpoint) {
+	tiers := *c.tiers.Load()
+	var bestScore [sha256.Size]byte
+	for _, candidate := range tiers[slices.IndexFunc(tiers, func(tier []*endpoint) bool { return len(tier) > 0 })] {
+		score := sha256.Sum256(append(key[:], candidate.url...))
+		if candidate.quarantineEnd.Load() == nil && slices.Compare(score[:], bestScore[:]) > 0 {
+			best, bestScore = candidate, score
+		}
+	}
+	return best
+}
+
+// loadNodes is the tree.Loader of t. It keeps each node.
+func (t *Tree) loadNodes(ctx context.Context, summaries []tree.Summary) ([]*tree.Node, error) {
+	var missing []blockItem
+	t.mutex.Lock()
+	for _, summary := range summaries {
+		if t.nodes[summary.Fingerprint] == nil {
+			missing = append(missing, blockItem{
+				tree.Content{Fingerprint: summary.Fingerprint, Size: summary.NodeSize},
+				wire.TreeSelection{Level: summary.Level, Path: summary.FirstPath},
+			})
+		}
+	}
+	t.mutex.Unlock()
+	blocks := divideBySize(missing, maxBlockNodeCount, maxBlockSize, func(item *blockItem) int64 { return item.Size })
+	if err := runParallel(ctx, t.options.Parallelism, blocks, t.addNodes); err != nil {
+		return nil, err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.nodes.Load(ctx, summaries)
+}
+
+func (t *Tree) addNodes(ctx context.Context, items []blockItem) error {
+	encodings, err := t.readBlock(ctx, items)
+	if err != nil {
+		return err
+	}
+	for _, data := range encodings {
+		node, err := tree.Decode(data)
+		if err != nil {
+			return err
+		}
+		t.mutex.Lock()
+		t.nodes[node.Fingerprint] = node
+		t.mutex.Unlock()
+	}
+	return nil
+}
+
+// loadSelectedNodes returns the root, and the selected children of each node that it returns. It takes one round trip for
+// each level, and a walk would take one for each parent.
+func (t *Tree) loadSelectedNodes(ctx context.Context, isSelected func(*tree.Summary) bool) (nodes []*tree.Node, err error) {
+	for level := []*tree.Node{t.root}; len(level) > 0; {
+		var summaries []tree.Summary
+		for _, node := range level {
+			for index := range node.Children {
+				if isSelected(&node.Children[index]) {
+					summaries = append(summaries, node.Children[index])
+				}
+			}
+		}
+		nodes = append(nodes, level...)
+		if level, err = t.loadNodes(ctx, summaries); err != nil {
+			return nil, err
+		}
+	}
+	return nodes, nil
+}

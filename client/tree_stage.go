@@ -1,0 +1,230 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/core/tree"
+)
+
+const (
+	// maxStageSize leaves room below wire.MaxBatchBytes for the growth of incompressible bytes.
+	maxStageSize = wire.MaxBatchBytes - 256<<10
+	// maxStageNodeCount is what the server writes with one command.
+	maxStageNodeCount = 64
+	// minItemCost is the least that a file counts toward maxStageSize. It exceeds an item without data, and keeps a request
+	// below wire.MaxTreeItems.
+	minItemCost = tree.MaxPathLength + 256
+)
+
+// stager sends the nodes and files that the base of one lease lacks.
+type stager struct {
+	*treeSave
+	canLink    bool
+	addedNodes []*tree.Node
+	// isChanged has the paths of the files that the base lacks at that path, and basePaths the contents that it has elsewhere.
+	isChanged   map[string]bool
+	basePaths   map[Fingerprint]string
+	hasNewTimes bool
+	// getContents returns an entry for each file and node by its hexadecimal SHA-256.
+	getContents func() map[string]*TreeEntry
+
+	largeFileSlots *semaphore.Weighted
+	// uploads maps a Fingerprint to the function that uploads its large file once.
+	uploads sync.Map
+}
+
+func (s *treeSave) newStager(ctx context.Context, held *lease) (*stager, error) {
+	st := &stager{
+		treeSave: s, canLink: held.canLink, isChanged: map[string]bool{}, basePaths: map[Fingerprint]string{},
+		hasNewTimes: s.root.HasTimes, getContents: sync.OnceValue(s.indexContents),
+		largeFileSlots: semaphore.NewWeighted(int64(s.options.Parallelism)),
+	}
+	reader, err := tree.NewReader(s.root, s.nodes.Load)
+	if err != nil {
+		return nil, err
+	}
+	var baseReader *tree.Reader
+	if len(held.rootData) > 0 {
+		base, err := s.client.newTree(held, s.options.TreeOptions)
+		if err == nil {
+			_, err = base.loadSelectedNodes(ctx, func(node *tree.Summary) bool { return s.nodes[node.Fingerprint] == nil })
+		}
+		if err == nil {
+			baseReader, st.hasNewTimes = base.reader, s.root.HasTimes && s.root.Times != base.root.Times
+		} else if !errors.Is(err, ErrCorrupt) { // A save must be able to replace a damaged tree.
+			return nil, fmt.Errorf("read the base %q: %w", held.base.Path, err)
+		}
+	}
+	difference, err := reader.ComputeDifference(ctx, baseReader)
+	for _, change := range difference.Changes {
+		if change.Old != nil && change.Old.Size > 0 {
+			st.basePaths[change.Old.Fingerprint] = change.Old.Path
+		}
+		if change.New != nil && change.New.Size > 0 && (change.Old == nil || change.Old.Fingerprint != change.New.Fingerprint) {
+			st.isChanged[change.New.Path] = true
+		}
+	}
+	st.addedNodes = difference.AddedNodes
+	return st, err
+}
+
+func (s *treeSave) describeTimes() *TreeEntry {
+	return &TreeEntry{Fingerprint: s.root.Times, Size: int64(len(s.timesData))}
+}
+
+func (s *treeSave) indexContents() map[string]*TreeEntry {
+	contents := map[string]*TreeEntry{s.root.Times.String(): s.describeTimes()}
+	for fingerprint, node := range s.nodes {
+		contents[fingerprint.String()] = &TreeEntry{Fingerprint: fingerprint, Size: node.NodeSize}
+	}
+	for index := range s.source.Entries {
+		if entry := &s.source.Entries[index]; entry.Size > 0 {
+			contents[entry.Fingerprint.String()] = entry
+		}
+	}
+	return contents
+}
+
+// stagedFile is a file that a request must account for.
+type stagedFile struct {
+	*TreeEntry
+	// isMissing means that the cluster needs the bytes.
+	isMissing bool
+	// isCounted means that the result includes the file.
+	isCounted bool
+	// data is the verified content of a small file, once it was read.
+	data, proof []byte
+}
+
+func (f *stagedFile) isLarge() bool { return f.Size > wire.MaxPackedFileSize }
+
+// estimateCost bounds what f adds to a request.
+func (f *stagedFile) estimateCost() int64 {
+	if f.isLarge() {
+		return minItemCost
+	}
+	return minItemCost + f.Size
+}
+
+// stagedNode is a node with the files that the base lacks.
+type stagedNode struct {
+	*tree.Node
+	files []*stagedFile
+}
+
+func (n *stagedNode) estimateCost() int64 {
+	cost := n.NodeSize + minItemCost
+	for _, file := range n.files {
+		cost += file.estimateCost()
+	}
+	return cost
+}
+
+// stageChanges stages one level after the other, each in parallel requests.
+func (s *stager) stageChanges(ctx context.Context) error {
+	levels := make([][]stagedNode, s.root.Level+1)
+	for _, node := range s.addedNodes {
+		staged := stagedNode{Node: node}
+		for index := range node.Entries {
+			if entry := &node.Entries[index]; s.isChanged[entry.Path] {
+				staged.files = append(staged.files, &stagedFile{TreeEntry: entry})
+			}
+		}
+		if node == s.root && s.hasNewTimes {
+			staged.files = append(staged.files, &stagedFile{TreeEntry: s.describeTimes()})
+		}
+		levels[node.Level] = append(levels[node.Level], staged)
+	}
+	for level := range levels {
+		nodes := levels[level]
+		if level > 0 && len(nodes) <= maxStageNodeCount { // The few nodes of the remaining levels share a request.
+			return s.stageGroups(ctx, 1, slices.Concat(levels[level:]...))
+		}
+		if err := s.stageGroups(ctx, s.options.Parallelism, nodes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *stager) stageGroups(ctx context.Context, parallelism int, nodes []stagedNode) error {
+	groups := divideBySize(nodes, maxStageNodeCount, maxStageSize, (*stagedNode).estimateCost)
+	return runParallel(ctx, parallelism, groups, func(ctx context.Context, group []stagedNode) error {
+		request := stageRequest{files: map[Fingerprint]*stagedFile{}}
+		for _, node := range group {
+			request.nodes = append(request.nodes, node.Node)
+			for _, file := range node.files {
+				request.files[file.Fingerprint] = file
+			}
+			writeCached(s.options.Cache, node.Fingerprint, node.Data) // The next save compares with them.
+		}
+		return s.stageUntilComplete(ctx, request)
+	})
+}
+
+// stageLost sends what the link has found to be lost.
+func (s *stager) stageLost(ctx context.Context, lost wire.MissingContent) error {
+	s.uploads.Clear()
+	request, err := s.buildFollowUp(stageRequest{}, lost)
+	if err != nil {
+		return err
+	}
+	return s.stageUntilComplete(ctx, request)
+}
+
+// stageRequest has each node after its children.
+type stageRequest struct {
+	nodes []*tree.Node
+	files map[Fingerprint]*stagedFile
+}
+
+func (s *stager) stageUntilComplete(ctx context.Context, request stageRequest) error {
+	// Each answer may name the children of one more level.
+	for range maxTreeAttempts + s.root.Level {
+		missing, err := s.sendStageRequest(ctx, request)
+		if err != nil || len(missing.Files)+len(missing.Nodes) == 0 {
+			return err
+		}
+		if request, err = s.buildFollowUp(request, missing); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the cluster keeps asking for %d nodes and %d files that it was sent", len(request.nodes), len(request.files))
+}
+
+// buildFollowUp returns the request that answers missing. It keeps the files of previous that its nodes name.
+func (s *stager) buildFollowUp(previous stageRequest, missing wire.MissingContent) (stageRequest, error) {
+	next, contents := stageRequest{files: map[Fingerprint]*stagedFile{}}, s.getContents()
+	for _, sha256 := range slices.Compact(slices.Sorted(slices.Values(missing.Nodes))) {
+		if contents[sha256] == nil || s.nodes[contents[sha256].Fingerprint] == nil {
+			return next, fmt.Errorf("the cluster asks for the node %.64q, which the tree lacks", sha256)
+		}
+		node := s.nodes[contents[sha256].Fingerprint]
+		next.nodes = append(next.nodes, node)
+		for _, content := range node.ListContents() {
+			if file := previous.files[content.Fingerprint]; file != nil {
+				next.files[content.Fingerprint] = file
+			}
+		}
+	}
+	slices.SortFunc(next.nodes, func(a, b *tree.Node) int {
+		return cmp.Or(cmp.Compare(a.Level, b.Level), tree.ComparePaths(a.FirstPath, b.FirstPath))
+	})
+	for _, sha256 := range missing.Files {
+		entry := contents[sha256]
+		if entry == nil {
+			return next, fmt.Errorf("the cluster asks for the file %.64q, which the tree lacks", sha256)
+		}
+		file := cmp.Or(previous.files[entry.Fingerprint], &stagedFile{TreeEntry: entry})
+		file.isMissing, next.files[entry.Fingerprint] = true, file
+	}
+	return next, nil
+}

@@ -1,0 +1,208 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/core/tree"
+)
+
+var getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
+	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false))
+})
+
+// pendingItem is a wire.TreeItem that is not in memory yet.
+type pendingItem struct {
+	cost   int64
+	encode func() (wire.TreeItem, error)
+}
+
+func divideItems(items []pendingItem) [][]pendingItem {
+	return divideBySize(items, wire.MaxTreeItems, maxStageSize, func(item *pendingItem) int64 { return item.cost })
+}
+
+// sendStageRequest first sends the files that do not fit beside the nodes. The lease then holds those.
+func (s *stager) sendStageRequest(ctx context.Context, request stageRequest) (missing wire.MissingContent, _ error) {
+	files := slices.SortedFunc(maps.Values(request.files), func(a, b *stagedFile) int {
+		return tree.ComparePaths(a.Path, b.Path) // Neighbors compress better.
+	})
+	large := slices.DeleteFunc(slices.Clone(files), func(file *stagedFile) bool { return !file.isLarge() })
+	if err := runParallel(ctx, s.options.Parallelism, large, s.prepareLargeFile); err != nil {
+		return missing, err
+	}
+	files = slices.DeleteFunc(files, func(file *stagedFile) bool { return file.isLarge() && file.isMissing })
+	// A file that is too short for a proof waits for the next request, unless there would be none.
+	sendsShortFiles := !s.canLink && !slices.ContainsFunc(files, func(file *stagedFile) bool {
+		return !file.isMissing && file.Size >= wire.MinProofSize && s.basePaths[file.Fingerprint] == ""
+	})
+	var bodies, others []pendingItem
+	for _, file := range files {
+		encode := func() (wire.TreeItem, error) { return s.buildItem(ctx, file) }
+		if file.isMissing = file.isMissing || sendsShortFiles && s.basePaths[file.Fingerprint] == ""; file.isMissing {
+			bodies = append(bodies, pendingItem{file.estimateCost(), encode})
+		} else {
+			others = append(others, pendingItem{minItemCost, encode})
+		}
+	}
+	for _, node := range request.nodes {
+		encode := func() (wire.TreeItem, error) { return wire.TreeItem{Node: node.Data}, nil }
+		others = append(others, pendingItem{node.NodeSize + minItemCost, encode})
+	}
+	parts := divideItems(slices.Concat(bodies, others))
+	if len(parts) > 1 { // A proof counts only in the request of its node.
+		parts = slices.Concat(divideItems(bodies), divideItems(others))
+	}
+	for _, part := range parts {
+		var body []byte
+		for _, pending := range part {
+			item, err := pending.encode()
+			if err != nil {
+				return missing, err
+			}
+			if item.Node != nil || item.Data != nil || item.Proof != nil || item.BasePath != "" || s.canLink {
+				body, _ = item.MarshalMsg(body) // never fails for this type
+			}
+		}
+		answer, err := s.postItems(ctx, body)
+		if err != nil {
+			return missing, err
+		}
+		missing.Files, missing.Nodes = append(missing.Files, answer.Files...), append(missing.Nodes, answer.Nodes...)
+	}
+	return missing, nil
+}
+
+// buildItem reads a small file only if the request needs its bytes or its proof.
+func (s *stager) buildItem(ctx context.Context, file *stagedFile) (item wire.TreeItem, err error) {
+	item = wire.TreeItem{SHA256: file.Fingerprint[:], Size: file.Size}
+	switch basePath := s.basePaths[file.Fingerprint]; {
+	case file.isMissing:
+		if file.data == nil {
+			err = s.readSmallFile(ctx, file)
+		}
+		if item.Data = file.data; !file.isCounted {
+			file.isCounted = true
+			s.countSent(file.Size)
+		}
+	case basePath != "":
+		item.BasePath = basePath
+	case !s.canLink && file.Size >= wire.MinProofSize:
+		if file.proof == nil {
+			err = s.readSmallFile(ctx, file)
+		}
+		item.Proof = wire.MaskProof(file.proof, s.client.secret, file.Fingerprint.String())
+	}
+	return item, err
+}
+
+func (s *stager) countSent(size int64) {
+	s.sentFileCount.Add(1)
+	s.sentBytes.Add(size)
+}
+
+func (s *stager) postItems(ctx context.Context, body []byte) (missing wire.MissingContent, _ error) {
+	encoder, err := getEncoder()
+	if err != nil || len(body) == 0 {
+		return missing, err
+	}
+	call := &request{
+		method: http.MethodPost, route: wire.StageRoute, data: encoder.EncodeAll(body, nil),
+		header: http.Header{"Content-Type": {wire.PackedContentType}, "Content-Encoding": {wire.ZstdEncoding}},
+		isLong: true, mayWait: true, isStateless: true, checkReply: checkJSON,
+	}
+	err = s.client.exchangeJSON(ctx, call, &missing)
+	return missing, err
+}
+
+func (s *stager) readSmallFile(ctx context.Context, file *stagedFile) error {
+	reader, err := s.openFile(ctx, file.TreeEntry)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	data := make([]byte, file.Size)
+	count, err := io.ReadFull(reader, data)
+	if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, io.EOF) {
+		return err
+	}
+	file.data = data[:count]
+	return file.acceptHash(hashBytes(file.data))
+}
+
+func (f *stagedFile) acceptHash(computed contentHash) error {
+	if f.proof = computed.proof; computed.sha256 != f.Fingerprint.String() {
+		return fmt.Errorf("%w: %q has changed since it was hashed", ErrHashMismatch, f.Path)
+	}
+	return nil
+}
+
+// prepareLargeFile uploads file if it is missing, and otherwise computes the proof that it needs.
+func (s *stager) prepareLargeFile(ctx context.Context, file *stagedFile) error {
+	if file.isMissing {
+		upload, _ := s.uploads.LoadOrStore(file.Fingerprint, sync.OnceValue(func() error {
+			return s.useLargeFile(ctx, file, s.uploadLargeFile)
+		}))
+		return upload.(func() error)()
+	}
+	if file.proof == nil {
+		file.proof = s.source.Proofs[file.Fingerprint]
+	}
+	if file.proof != nil || s.canLink || s.basePaths[file.Fingerprint] != "" {
+		return nil
+	}
+	return s.useLargeFile(ctx, file, func(ctx context.Context, file *stagedFile, reader io.Reader) error {
+		hash := newHasher()
+		if _, err := copyBulk(hash, contextReader{ctx, io.LimitReader(reader, file.Size)}); err != nil {
+			return err
+		}
+		return file.acceptHash(hash.computeHash())
+	})
+}
+
+func (s *stager) useLargeFile(
+	ctx context.Context, file *stagedFile, use func(context.Context, *stagedFile, io.Reader) error,
+) error {
+	if err := s.largeFileSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.largeFileSlots.Release(1)
+	reader, err := s.openFile(ctx, file.TreeEntry)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return use(ctx, file, reader)
+}
+
+func (s *stager) uploadLargeFile(ctx context.Context, file *stagedFile, reader io.Reader) error {
+	body := putBody{contentHash: contentHash{sha256: file.Fingerprint.String()}}
+	defer body.removeSpool()
+	err := body.loadSource(ctx, reader)
+	if err == nil && body.size != file.Size {
+		err = fmt.Errorf("%w: it has %d bytes, expected %d", ErrHashMismatch, body.size, file.Size)
+	}
+	if err == nil {
+		call := &request{
+			method: http.MethodPut, route: wire.UploadRoute, header: http.Header{wire.ChecksumHeader: {body.sha256}},
+			section: body.section, isLong: true, mayWait: true, isStateless: true,
+		}
+		_, err = s.client.sendRequest(ctx, call)
+	}
+	switch {
+	case errors.Is(err, ErrHashMismatch):
+		return fmt.Errorf("%q has changed since it was hashed: %w", file.Path, err)
+	case err != nil:
+		return fmt.Errorf("upload %q: %w", file.Path, err)
+	}
+	s.countSent(file.Size)
+	return nil
+}
