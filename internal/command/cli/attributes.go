@@ -32,8 +32,8 @@ func addFileType(options client.WriteOptions, mode fs.FileMode) client.WriteOpti
 	return options
 }
 
-// addTreeAttributes is addFileType for an entry of a tree, which also keeps its permissions and its time.
-func addTreeAttributes(options client.WriteOptions, info fs.FileInfo) client.WriteOptions {
+// addSavedAttributes is addFileType for an entry of a tree, which also keeps its permissions and its time.
+func addSavedAttributes(options client.WriteOptions, info fs.FileInfo) client.WriteOptions {
 	options = addFileType(options, info.Mode())
 	if info.Mode()&fs.ModeSymlink != 0 {
 		return options
@@ -50,8 +50,8 @@ func isDirectoryMarker(file *client.File) bool {
 	return core.IsDirectoryMarker(core.Path(file.Path), file.Size)
 }
 
-// isTreeEntry reports whether put -r has saved file.
-func isTreeEntry(file *client.File) bool {
+// isSavedRecursively reports whether put -r has saved file.
+func isSavedRecursively(file *client.File) bool {
 	return file.Metadata[core.FileModeName] != "" || isSymlink(file)
 }
 
@@ -68,8 +68,8 @@ func parseFileType(file *client.File) localAttributes {
 	return localAttributes{isExecutable: file.Metadata[fileTypeKey] == executableType}
 }
 
-// parseTreeAttributes ignores malformed values, and never yields the setuid, setgid or sticky bit.
-func parseTreeAttributes(file *client.File) localAttributes {
+// parseSavedAttributes ignores malformed values, and never yields the setuid, setgid or sticky bit.
+func parseSavedAttributes(file *client.File) localAttributes {
 	attributes := parseFileType(file)
 	if bits, err := strconv.ParseUint(file.Metadata[core.FileModeName], 8, 32); err == nil {
 		attributes.hasMode, attributes.mode = true, fs.FileMode(bits).Perm()

@@ -38,12 +38,12 @@ func runCopy(ctx context.Context, command *cli.Command, remote *client.Client) e
 		if err := checkCopyConflicts(ctx, command, remote, source, target); err != nil {
 			return err
 		}
-		return transfer{remote, counters}.copyTree(ctx, command, source, target)
+		return transfer{remote, counters}.copyRecursively(ctx, command, source, target)
 	})
 }
 
-// copyTree copies the files under the prefix source to the prefix target.
-func (t transfer) copyTree(ctx context.Context, command *cli.Command, source, target string) error {
+// copyRecursively copies the files under the prefix source to the prefix target.
+func (t transfer) copyRecursively(ctx context.Context, command *cli.Command, source, target string) error {
 	mayHaveMarkers, err := t.mayHaveMarkers(ctx, target)
 	if err != nil {
 		return err
@@ -51,9 +51,9 @@ func (t transfer) copyTree(ctx context.Context, command *cli.Command, source, ta
 	var impliedDirectories []string
 	files := func(yield func(client.File, error) bool) {
 		previous := ""
-		for file, err := range listTree(ctx, t.remote, source) {
+		for file, err := range listPrefix(ctx, t.remote, source) {
 			// A marker sorts first, so a directory that first appears as a parent has none.
-			for end := len(source) + 1; mayHaveMarkers && isTreeEntry(&file) && end < len(file.Path); end++ {
+			for end := len(source) + 1; mayHaveMarkers && isSavedRecursively(&file) && end < len(file.Path); end++ {
 				if directory := file.Path[:end]; file.Path[end-1] == '/' && !strings.HasPrefix(previous, directory) {
 					impliedDirectories = append(impliedDirectories, target+directory[len(source):])
 				}
@@ -86,7 +86,7 @@ func checkCopyTarget(ctx context.Context, remote *client.Client, source, target 
 	} else if !strings.HasPrefix(target, source) {
 		return nil
 	}
-	switch err := checkTree(ctx, remote, affected); {
+	switch err := checkPrefix(ctx, remote, affected); {
 	case err == nil:
 		return fmt.Errorf("the copy of %q would be inside the source %q", affected, source)
 	case !errors.Is(err, client.ErrNotFound):

@@ -56,7 +56,7 @@ func runGet(ctx context.Context, command *cli.Command, remote *client.Client) er
 	}
 	return reportProgress(command, "read", func(counters *progress) error {
 		if command.Bool("recursive") {
-			return transfer{remote, counters}.getTree(ctx, command, formatDirectoryPrefix(source), local, excluded)
+			return transfer{remote, counters}.getRecursively(ctx, command, formatDirectoryPrefix(source), local, excluded)
 		}
 		reader, err := remote.Get(ctx, source, nil)
 		if err != nil {

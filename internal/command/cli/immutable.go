@@ -34,7 +34,7 @@ func listImmutablePrefixes(ctx context.Context, remote *client.Client, prefix st
 		return nil, err
 	}
 	for _, immutable := range list.Prefixes {
-		if err := checkTree(ctx, remote, immutable); err == nil {
+		if err := checkPrefix(ctx, remote, immutable); err == nil {
 			occupied = append(occupied, immutable)
 		} else if !errors.Is(err, client.ErrNotFound) {
 			return nil, err
@@ -52,8 +52,8 @@ func checkFileRemoval(ctx context.Context, remote *client.Client, path string) e
 	return err
 }
 
-// checkTreeRemoval returns client.ErrImmutable if a file under prefix cannot be deleted.
-func checkTreeRemoval(ctx context.Context, remote *client.Client, prefix string) error {
+// checkPrefixRemoval returns client.ErrImmutable if a file under prefix cannot be deleted.
+func checkPrefixRemoval(ctx context.Context, remote *client.Client, prefix string) error {
 	immutable, err := listImmutablePrefixes(ctx, remote, prefix)
 	if len(immutable) > 0 {
 		return fmt.Errorf("%w: the files under %q cannot be deleted, so nothing is deleted",
@@ -118,7 +118,7 @@ func (s plannedSave) checkConflict(ctx context.Context, remote *client.Client) e
 // checkCopyConflicts is checkConflicts for a copy of the files under the prefix source to the prefix target.
 func checkCopyConflicts(ctx context.Context, command *cli.Command, remote *client.Client, source, target string) error {
 	return checkConflicts(ctx, command, remote, target, func(yield func(plannedSave, error) bool) {
-		for file, err := range listTree(ctx, remote, source) {
+		for file, err := range listPrefix(ctx, remote, source) {
 			describeFile := func() (client.File, error) { return file, nil }
 			if !yield(plannedSave{target + strings.TrimPrefix(file.Path, source), describeFile}, err) {
 				return
@@ -129,7 +129,7 @@ func checkCopyConflicts(ctx context.Context, command *cli.Command, remote *clien
 
 // checkPutConflicts is checkConflicts for a save of tree under prefix.
 func checkPutConflicts(
-	ctx context.Context, command *cli.Command, remote *client.Client, tree localTree, prefix string,
+	ctx context.Context, command *cli.Command, remote *client.Client, tree localDirectory, prefix string,
 	options client.WriteOptions,
 ) error {
 	return checkConflicts(ctx, command, remote, prefix, func(yield func(plannedSave, error) bool) {

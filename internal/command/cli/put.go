@@ -74,7 +74,7 @@ func runPut(ctx context.Context, command *cli.Command, remote *client.Client) er
 		case !command.Bool("recursive"):
 			return fmt.Errorf("%q is a directory; use -r", local)
 		}
-		return saver.putTree(ctx, command, localTree{directory: local, exclusions: excluded},
+		return saver.putRecursively(ctx, command, localDirectory{directory: local, exclusions: excluded},
 			formatDirectoryPrefix(path), options)
 	})
 }

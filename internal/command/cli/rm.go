@@ -27,7 +27,7 @@ func newRemoveCommand() *cli.Command {
 func runRemove(ctx context.Context, command *cli.Command, remote *client.Client) error {
 	path := command.Args().First()
 	if command.Bool("recursive") {
-		if err := checkTreeRemoval(ctx, remote, formatDirectoryPrefix(path)); err != nil {
+		if err := checkPrefixRemoval(ctx, remote, formatDirectoryPrefix(path)); err != nil {
 			return err
 		}
 	}
@@ -39,10 +39,10 @@ func runRemove(ctx context.Context, command *cli.Command, remote *client.Client)
 		if fileErr == nil && !strings.HasSuffix(path, "/") {
 			counters.fileCount.Add(1)
 		}
-		if !continuesWithTree(command, fileErr) {
+		if !continuesWithPrefix(command, fileErr) {
 			return fileErr
 		}
-		files := listTree(ctx, remote, formatDirectoryPrefix(path))
+		files := listPrefix(ctx, remote, formatDirectoryPrefix(path))
 		err := transfer{remote, counters}.writeListed(ctx, command, files, (*client.Batch).Delete, client.ErrNotFound)
 		if fileErr == nil && errors.Is(err, client.ErrNotFound) {
 			return nil
@@ -61,11 +61,11 @@ func removeFile(ctx context.Context, command *cli.Command, remote *client.Client
 	return remote.Delete(ctx, path, nil)
 }
 
-// continuesWithTree reports whether PATH/ is removed too, after the file PATH gave fileErr. A token with the
+// continuesWithPrefix reports whether PATH/ is removed too, after the file PATH gave fileErr. A token with the
 // prefix "a/" may remove the tree "a", but not a file of that name.
-func continuesWithTree(command *cli.Command, fileErr error) bool {
-	isTreeOnly := errors.Is(fileErr, client.ErrNotFound) || errors.Is(fileErr, client.ErrForbidden)
-	return command.Bool("recursive") && (fileErr == nil || isTreeOnly)
+func continuesWithPrefix(command *cli.Command, fileErr error) bool {
+	isPrefixOnly := errors.Is(fileErr, client.ErrNotFound) || errors.Is(fileErr, client.ErrForbidden)
+	return command.Bool("recursive") && (fileErr == nil || isPrefixOnly)
 }
 
 func previewRemoval(ctx context.Context, command *cli.Command, remote *client.Client) error {
@@ -82,8 +82,8 @@ func previewRemoval(ctx context.Context, command *cli.Command, remote *client.Cl
 	if err == nil {
 		printFile(file)
 	}
-	if hasFile := err == nil; continuesWithTree(command, err) {
-		for file, err = range listTree(ctx, remote, formatDirectoryPrefix(path)) {
+	if hasFile := err == nil; continuesWithPrefix(command, err) {
+		for file, err = range listPrefix(ctx, remote, formatDirectoryPrefix(path)) {
 			if err == nil && (!hasFile || file.Path != path) {
 				printFile(file)
 			}

@@ -61,8 +61,8 @@ func resolveTargetPath(target, name string) string {
 	return target
 }
 
-// listTree yields the files under prefix, or client.ErrNotFound if there are none.
-func listTree(ctx context.Context, remote *client.Client, prefix string) iter.Seq2[client.File, error] {
+// listPrefix yields the files under prefix, or client.ErrNotFound if there are none.
+func listPrefix(ctx context.Context, remote *client.Client, prefix string) iter.Seq2[client.File, error] {
 	return func(yield func(client.File, error) bool) {
 		isEmpty := true
 		for entry, err := range remote.List(ctx, client.ListOptions{Prefix: prefix}) {
@@ -76,9 +76,9 @@ func listTree(ctx context.Context, remote *client.Client, prefix string) iter.Se
 	}
 }
 
-// checkTree returns client.ErrNotFound unless there is a file under prefix.
-func checkTree(ctx context.Context, remote *client.Client, prefix string) (err error) {
-	for _, err = range listTree(ctx, remote, prefix) {
+// checkPrefix returns client.ErrNotFound unless there is a file under prefix.
+func checkPrefix(ctx context.Context, remote *client.Client, prefix string) (err error) {
+	for _, err = range listPrefix(ctx, remote, prefix) {
 		break
 	}
 	return err
@@ -89,7 +89,7 @@ func withSourcePath(action func(context.Context, *cli.Command, *client.Client) e
 	return withClient(func(ctx context.Context, command *cli.Command, remote *client.Client) error {
 		path, err := command.Args().First(), action(ctx, command, remote)
 		if errors.Is(err, client.ErrNotFound) && !command.Bool("recursive") &&
-			checkTree(ctx, remote, formatDirectoryPrefix(path)) == nil {
+			checkPrefix(ctx, remote, formatDirectoryPrefix(path)) == nil {
 			return fmt.Errorf("%q is a directory; use -r", path)
 		}
 		return err

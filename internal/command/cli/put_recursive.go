@@ -37,7 +37,7 @@ func (f localFile) getSize() int64 {
 
 // buildOptions returns the options with which put -r saves f at path.
 func (f localFile) buildOptions(path string, options client.WriteOptions) client.WriteOptions {
-	options = addTreeAttributes(options, f.info)
+	options = addSavedAttributes(options, f.info)
 	if strings.Contains(f.modeFlags, defaultModeFlag) {
 		options.Metadata[core.FileParentsName] = formatSavedParents(f.relativePath, f.modeFlags)
 	}
@@ -47,8 +47,8 @@ func (f localFile) buildOptions(path string, options client.WriteOptions) client
 	return options
 }
 
-// localTree is a directory to save.
-type localTree struct {
+// localDirectory is a directory to save.
+type localDirectory struct {
 	directory  string
 	exclusions exclusions
 	// includesImplied makes walkFiles yield every directory.
@@ -59,7 +59,7 @@ type localTree struct {
 
 // walkFiles follows no symbolic link below the directory. By default it omits the implied directories, so that
 // an ordinary tree has one path for each file.
-func (t localTree) walkFiles() iter.Seq2[localFile, error] {
+func (t localDirectory) walkFiles() iter.Seq2[localFile, error] {
 	return func(yield func(localFile, error) bool) {
 		info, err := os.Stat(t.directory)
 		if err != nil {
@@ -71,7 +71,7 @@ func (t localTree) walkFiles() iter.Seq2[localFile, error] {
 }
 
 // walkDirectory returns false once the walk has ended.
-func (t localTree) walkDirectory(directory localFile, yield func(localFile, error) bool) bool {
+func (t localDirectory) walkDirectory(directory localFile, yield func(localFile, error) bool) bool {
 	entries, err := os.ReadDir(directory.name)
 	if err != nil {
 		yield(directory, err)
@@ -113,9 +113,9 @@ func (t localTree) walkDirectory(directory localFile, yield func(localFile, erro
 	return directory.isImplied && !t.includesImplied || yield(directory, nil)
 }
 
-// putTree saves tree under prefix.
-func (t transfer) putTree(
-	ctx context.Context, command *cli.Command, tree localTree, prefix string, options client.WriteOptions,
+// putRecursively saves tree under prefix.
+func (t transfer) putRecursively(
+	ctx context.Context, command *cli.Command, tree localDirectory, prefix string, options client.WriteOptions,
 ) error {
 	if err := checkPutConflicts(ctx, command, t.remote, tree, prefix, options); err != nil {
 		return err
@@ -138,7 +138,7 @@ func (t transfer) putTree(
 			if file.isImplied { // The marker of an earlier save would otherwise restore outdated attributes.
 				batch, fileOptions.IfMatch = &markerUpdates, "*"
 			}
-			if err := t.addTreeEntry(ctx, batch, file, path, fileOptions); err != nil {
+			if err := t.addLocalEntry(ctx, batch, file, path, fileOptions); err != nil {
 				return err
 			}
 		}
@@ -160,8 +160,8 @@ func (t transfer) mayHaveMarkers(ctx context.Context, prefix string) (bool, erro
 	return false, nil
 }
 
-// addTreeEntry saves a large file at once, and adds any other to batch.
-func (t transfer) addTreeEntry(
+// addLocalEntry saves a large file at once, and adds any other to batch.
+func (t transfer) addLocalEntry(
 	ctx context.Context, batch *client.Batch, file localFile, path string, options client.WriteOptions,
 ) error {
 	switch {

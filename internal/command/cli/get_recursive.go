@@ -30,12 +30,12 @@ const (
 	maxConcurrentWrites = 128
 )
 
-// treeDownload is one run of get -r.
-type treeDownload struct {
+// recursiveDownload is one run of get -r.
+type recursiveDownload struct {
 	transfer
 	prefix     string
 	exclusions exclusions
-	target     targetTree
+	target     targetDirectories
 	writeSlots *semaphore.Weighted
 
 	mutex sync.Mutex
@@ -52,12 +52,12 @@ type plannedFile struct {
 
 func (f plannedFile) getSize() int64 { return f.Size }
 
-// getTree reads the files under prefix into directory. It creates symbolic links last, so that none redirects a
+// getRecursively reads the files under prefix into directory. It creates symbolic links last, so that none redirects a
 // file of the same tree.
-func (t transfer) getTree(
+func (t transfer) getRecursively(
 	ctx context.Context, command *cli.Command, prefix, directory string, excluded exclusions,
 ) error {
-	download := &treeDownload{
+	download := &recursiveDownload{
 		transfer: t, prefix: prefix, exclusions: excluded,
 		writeSlots: semaphore.NewWeighted(maxConcurrentWrites), symlinks: map[string]string{},
 	}
@@ -84,7 +84,7 @@ func (t transfer) getTree(
 }
 
 // planFiles lists the tree, and creates its directories. It creates nothing if there is no such tree.
-func (d *treeDownload) planFiles(ctx context.Context, directory string) iter.Seq2[plannedFile, error] {
+func (d *recursiveDownload) planFiles(ctx context.Context, directory string) iter.Seq2[plannedFile, error] {
 	return func(yield func(plannedFile, error) bool) {
 		for file, err := range rejectNameConflicts(d.listIncluded(ctx, directory)) {
 			var planned plannedFile
@@ -99,15 +99,15 @@ func (d *treeDownload) planFiles(ctx context.Context, directory string) iter.Seq
 }
 
 // listIncluded omits the excluded files, but creates the directories that contain them, as put -r saves those.
-func (d *treeDownload) listIncluded(ctx context.Context, directory string) iter.Seq2[client.File, error] {
+func (d *recursiveDownload) listIncluded(ctx context.Context, directory string) iter.Seq2[client.File, error] {
 	return func(yield func(client.File, error) bool) {
-		for file, err := range listTree(ctx, d.remote, d.prefix) {
+		for file, err := range listPrefix(ctx, d.remote, d.prefix) {
 			if err == nil && d.target.handles == nil {
 				err = d.target.openRoot(directory)
 			}
 			parent, isExcluded := d.exclusions.matchPath(strings.TrimPrefix(file.Path, d.prefix))
 			if name, nameErr := localizeDirectory(parent); err == nil && isExcluded && nameErr == nil {
-				_, err = d.target.createDirectory(name, isTreeEntry(&file))
+				_, err = d.target.createDirectory(name, isSavedRecursively(&file))
 			}
 			if (err != nil || !isExcluded) && !yield(file, err) {
 				return
@@ -124,7 +124,7 @@ func localizeDirectory(relativePath string) (string, error) {
 	return filepath.Localize(strings.TrimSuffix(relativePath, "/"))
 }
 
-func (d *treeDownload) planFile(file client.File) (planned plannedFile, err error) {
+func (d *recursiveDownload) planFile(file client.File) (planned plannedFile, err error) {
 	planned.File = file
 	relativePath, localize := strings.TrimPrefix(file.Path, d.prefix), filepath.Localize
 	if isDirectoryMarker(&file) {
@@ -135,21 +135,21 @@ func (d *treeDownload) planFile(file client.File) (planned plannedFile, err erro
 		return planned, fmt.Errorf("get %q: %q is not a valid name inside the target directory",
 			file.Path, relativePath)
 	}
-	if planned.directory, err = d.target.createDirectory(filepath.Dir(name), isTreeEntry(&file)); err != nil {
+	if planned.directory, err = d.target.createDirectory(filepath.Dir(name), isSavedRecursively(&file)); err != nil {
 		return planned, err
 	}
 	if isDirectoryMarker(&file) {
 		if planned.directory, err = d.target.createDirectory(name, false); err != nil {
 			return planned, err
 		}
-		if isTreeEntry(&file) { // cp -r leaves no attributes in an outdated marker.
+		if isSavedRecursively(&file) { // cp -r leaves no attributes in an outdated marker.
 			planned.directory.recordSavedParents(parseModeFlags(&file))
 		}
-		return planned, d.target.applyMarker(planned.directory, parseTreeAttributes(&file))
+		return planned, d.target.applyMarker(planned.directory, parseSavedAttributes(&file))
 	}
 	planned.baseName = filepath.Base(name)
 	planned.directory.recordSavedParents(parseModeFlags(&file))
-	planned.directory.recordEntryTime(parseTreeAttributes(&file).modified)
+	planned.directory.recordEntryTime(parseSavedAttributes(&file).modified)
 	return planned, nil
 }
 
@@ -176,7 +176,7 @@ func rejectNameConflicts(files iter.Seq2[client.File, error]) iter.Seq2[client.F
 }
 
 // getFiles also requests markers and the files that match, because a retention rule may count their reads.
-func (d *treeDownload) getFiles(ctx context.Context, files []plannedFile) error {
+func (d *recursiveDownload) getFiles(ctx context.Context, files []plannedFile) error {
 	requests := make([]client.ReadRequest, len(files))
 	for index := range files {
 		if requests[index].Path = files[index].Path; d.hasLocalContent(&files[index]) {
@@ -198,7 +198,7 @@ func (d *treeDownload) getFiles(ctx context.Context, files []plannedFile) error 
 	return writes.Wait()
 }
 
-func (d *treeDownload) getFile(ctx context.Context, file *plannedFile) error {
+func (d *recursiveDownload) getFile(ctx context.Context, file *plannedFile) error {
 	reader, err := d.remote.Get(ctx, file.Path, nil)
 	if err != nil {
 		return err
@@ -208,10 +208,10 @@ func (d *treeDownload) getFile(ctx context.Context, file *plannedFile) error {
 }
 
 // keepFile updates the attributes of a local file that has the right content.
-func (d *treeDownload) keepFile(ctx context.Context, file *plannedFile, stored *client.File) error {
+func (d *recursiveDownload) keepFile(ctx context.Context, file *plannedFile, stored *client.File) error {
 	err := d.target.handles.useDirectory(file.directory.name, func(directory *os.Root) error {
 		output := outputDirectory{directory, &file.directory.entryMutex}
-		return updateFile(output, file.baseName, parseTreeAttributes(stored))
+		return updateFile(output, file.baseName, parseSavedAttributes(stored))
 	})
 	if errors.Is(err, os.ErrPermission) { // Another user's file can still be replaced.
 		return d.getFile(ctx, file)
@@ -237,7 +237,7 @@ func updateFile(directory outputDirectory, name string, attributes localAttribut
 	return writeRegularFile(directory, name, content, attributes, &progress{})
 }
 
-func (d *treeDownload) startWrite(
+func (d *recursiveDownload) startWrite(
 	ctx context.Context, writes *errgroup.Group, file *plannedFile, result *client.ReadResult,
 ) error {
 	switch {
@@ -259,7 +259,7 @@ func (d *treeDownload) startWrite(
 }
 
 // hasLocalContent reports whether the local name is a regular file with the SHA-256 of file.
-func (d *treeDownload) hasLocalContent(file *plannedFile) (isEqual bool) {
+func (d *recursiveDownload) hasLocalContent(file *plannedFile) (isEqual bool) {
 	if file.directory.isNew || file.baseName == "" || isSymlink(&file.File) {
 		return false
 	}
@@ -287,7 +287,7 @@ func isSymlink(file *client.File) bool {
 }
 
 // writeFile takes the attributes from result, because the path may have changed since it was listed.
-func (d *treeDownload) writeFile(file *plannedFile, result *client.ReadResult) error {
+func (d *recursiveDownload) writeFile(file *plannedFile, result *client.ReadResult) error {
 	content := result.Body
 	if content == nil {
 		content = bytes.NewReader(result.Data)
@@ -300,7 +300,7 @@ func (d *treeDownload) writeFile(file *plannedFile, result *client.ReadResult) e
 		d.symlinks[filepath.Join(file.directory.name, file.baseName)] = target.String()
 		return err
 	}
-	attributes := parseTreeAttributes(&result.File)
+	attributes := parseSavedAttributes(&result.File)
 	return d.target.handles.useDirectory(file.directory.name, func(directory *os.Root) error {
 		output := outputDirectory{directory, &file.directory.entryMutex}
 		return writeRegularFile(output, file.baseName, content, attributes, d.progress)

@@ -14,10 +14,10 @@ import (
 	"time"
 )
 
-// targetTree creates the directories of a download, and gives them their attributes after their files were written.
+// targetDirectories creates the directories of a download, and gives them their attributes after their files were written.
 // It writes only through an os.Root, so no stored path or symbolic link leads outside. Only handles is safe for
 // concurrent use.
-type targetTree struct {
+type targetDirectories struct {
 	handles *directoryCache
 	byName  map[string]*targetDirectory
 	// ordered has each directory after its parent.
@@ -43,7 +43,7 @@ type targetDirectory struct {
 }
 
 // openRoot creates the directory name if it is absent. The caller must close t.handles.
-func (t *targetTree) openRoot(name string) error {
+func (t *targetDirectories) openRoot(name string) error {
 	_, statErr := os.Stat(name)
 	if err := os.MkdirAll(name, 0o777); err != nil {
 		return err
@@ -60,7 +60,7 @@ func (t *targetTree) openRoot(name string) error {
 }
 
 // createDirectory creates the directory name and its parents. With resetsMode, it calls resetModes.
-func (t *targetTree) createDirectory(name string, resetsMode bool) (_ *targetDirectory, err error) {
+func (t *targetDirectories) createDirectory(name string, resetsMode bool) (_ *targetDirectory, err error) {
 	directory := t.byName[name]
 	if directory == nil {
 		directory, err = t.addDirectory(name, resetsMode)
@@ -71,7 +71,7 @@ func (t *targetTree) createDirectory(name string, resetsMode bool) (_ *targetDir
 	return directory, err
 }
 
-func (t *targetTree) addDirectory(name string, resetsMode bool) (*targetDirectory, error) {
+func (t *targetDirectories) addDirectory(name string, resetsMode bool) (*targetDirectory, error) {
 	parent, err := t.createDirectory(filepath.Dir(name), resetsMode)
 	if err != nil {
 		return nil, err
@@ -90,7 +90,7 @@ func (t *targetTree) addDirectory(name string, resetsMode bool) (*targetDirector
 
 // adoptEntry prepares an existing entry as directory. It replaces a symbolic link, through which the files would
 // overwrite those of another directory, and fails on one that leads outside the root.
-func (t *targetTree) adoptEntry(directory *targetDirectory) error {
+func (t *targetDirectories) adoptEntry(directory *targetDirectory) error {
 	root := t.handles.root
 	switch info, err := root.Lstat(directory.name); {
 	case err != nil:
@@ -109,7 +109,7 @@ func (t *targetTree) adoptEntry(directory *targetDirectory) error {
 }
 
 // resetModes applies computeResetMode to directory and its parents below the root, unless their markers have a mode.
-func (t *targetTree) resetModes(directory *targetDirectory) error {
+func (t *targetDirectories) resetModes(directory *targetDirectory) error {
 	for ; directory.parent != nil && !directory.isModeChecked; directory = directory.parent {
 		if directory.isModeChecked = true; directory.isNew || directory.attributes.hasMode {
 			continue
@@ -137,7 +137,7 @@ func computeResetMode(existing fs.FileInfo) fs.FileMode {
 
 // applyMarker must precede the files of directory. It hides those of a private directory from the start, and makes a
 // read-only one writable until finishDirectories. A root that existed keeps its attributes.
-func (t *targetTree) applyMarker(directory *targetDirectory, attributes localAttributes) error {
+func (t *targetDirectories) applyMarker(directory *targetDirectory, attributes localAttributes) error {
 	if directory.parent == nil && !directory.isNew {
 		return nil
 	}
@@ -147,7 +147,7 @@ func (t *targetTree) applyMarker(directory *targetDirectory, attributes localAtt
 	return t.updateDirectory(directory, localAttributes{hasMode: true, mode: attributes.mode | 0o700})
 }
 
-func (t *targetTree) updateDirectory(directory *targetDirectory, attributes localAttributes) error {
+func (t *targetDirectories) updateDirectory(directory *targetDirectory, attributes localAttributes) error {
 	if directory.parent == nil {
 		return attributes.updateEntry(t.handles.root, directory.name)
 	}
@@ -171,7 +171,7 @@ func (d *targetDirectory) recordSavedParents(modeFlags string) {
 }
 
 // restoreDefaultMode widens the permissions of an existing directory that was saved with the default mode.
-func (t *targetTree) restoreDefaultMode(directory *targetDirectory) error {
+func (t *targetDirectories) restoreDefaultMode(directory *targetDirectory) error {
 	if directory.isNew || directory.parent == nil || directory.attributes.hasMode ||
 		!directory.hasSavedEntry || directory.hasOtherEntry {
 		return nil
@@ -189,7 +189,7 @@ func (t *targetTree) restoreDefaultMode(directory *targetDirectory) error {
 
 // finishDirectories gives a new directory without a marker the time of its newest entry, so that it does not look
 // changed to a build tool.
-func (t *targetTree) finishDirectories() error {
+func (t *targetDirectories) finishDirectories() error {
 	for _, directory := range slices.Backward(t.ordered) {
 		if err := t.restoreDefaultMode(directory); err != nil {
 			return err

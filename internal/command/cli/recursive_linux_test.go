@@ -49,7 +49,7 @@ func listNames(t *testing.T, directory string) string {
 	return strings.Join(names, " ")
 }
 
-func TestTrees(t *testing.T) {
+func TestRecursiveTransfers(t *testing.T) {
 	cluster, urls := nativetest.Start(t)
 	t.Chdir(t.TempDir())
 	t.Setenv("DEDUPVOL_ENDPOINTS", strings.Join(urls, ","))
