@@ -47,7 +47,7 @@ func addSavedAttributes(options client.WriteOptions, info fs.FileInfo) client.Wr
 
 // isDirectoryMarker reports whether file stands for a directory, as in S3 tools.
 func isDirectoryMarker(file *client.File) bool {
-	return core.IsDirectoryMarker(core.Path(file.Path), file.Size)
+	return file.Tree == nil && core.IsDirectoryMarker(core.Path(file.Path), file.Size)
 }
 
 // isSavedRecursively reports whether put -r has saved file.

@@ -19,12 +19,15 @@ func newCopyCommand() *cli.Command {
 		ArgsUsage:   "SOURCE TARGET",
 		Description: `A TARGET that ends in "/" gets the name of SOURCE appended.`,
 		Flags:       append(newTransferFlags("copy everything under SOURCE/ to TARGET/"), newAllPathsFlag()),
-		Action:      withSourcePath(runCopy),
+		Action:      withSourcePath(runCopy, runCopyPart),
 	}
 }
 
 func runCopy(ctx context.Context, command *cli.Command, remote *client.Client) error {
 	source, target := command.Args().Get(0), command.Args().Get(1)
+	if err := refuseTreeSource(ctx, command, remote); err != nil {
+		return err
+	}
 	return reportProgress(command, "copied", func(counters *progress) error {
 		if !command.Bool("recursive") {
 			result, err := remote.Copy(ctx, source, resolveTargetPath(target, path.Base(source)), nil)

@@ -40,6 +40,14 @@ func runUsage(ctx context.Context, command *cli.Command, remote *client.Client) 
 		}
 		report.Children = append(report.Children, page.Children...)
 	}
+	if report.FileCount == 0 {
+		measure := func(ctx context.Context, command *cli.Command, remote *client.Client, part treePart) error {
+			return measurePart(ctx, command, remote, part, &report)
+		}
+		if err := runInsideTree(ctx, command, remote, measure, nil); err != nil {
+			return err
+		}
+	}
 	return printValue(command, report, func(w io.Writer) { printUsages(w, append(report.Children, report.Usage)) })
 }
 

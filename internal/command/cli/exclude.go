@@ -12,7 +12,7 @@ import (
 func newExcludeFlag() cli.Flag {
 	return &cli.StringSliceFlag{
 		Name: "exclude",
-		Usage: "with -r, skip the files and directories that match `PATTERN`, such as '*.o', " +
+		Usage: "skip the files and directories that match `PATTERN`, such as '*.o', " +
 			"'cache/' or 'docs/**/*.png'",
 	}
 }
@@ -28,7 +28,7 @@ type exclusion struct {
 
 func parseExclusions(command *cli.Command) (parsed exclusions, _ error) {
 	for _, pattern := range command.StringSlice("exclude") {
-		if !command.Bool("recursive") {
+		if !isDirectoryCommand(command) {
 			return nil, errors.New("--exclude needs -r")
 		}
 		alternatives, err := parsePattern(pattern)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -29,23 +30,28 @@ var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
 func newGetCommand() *cli.Command {
 	return &cli.Command{
 		Name: "get", Usage: "read a file or a directory tree, verified by hash", ArgsUsage: "PATH LOCAL",
-		Description: `LOCAL "-" is standard output. If LOCAL is a directory, the file keeps its name.`,
-		Flags: append(newTransferFlags("read everything under PATH/ into the directory LOCAL"),
+		Description: `LOCAL "-" is standard output, to which -r writes a tree as a tar stream. ` +
+			`If LOCAL is a directory, a file keeps its name. PATH may be TREE/MEMBER.`,
+		Flags: append(slices.Concat(newTransferFlags("read a tree, or everything under PATH/, into LOCAL"), newCacheFlags()),
 			newExcludeFlag(), newAllPathsFlag()),
 		DisableSliceFlagSeparator: true,
-		Action:                    withSourcePath(runGet),
+		Action:                    withSourcePath(runGet, runGetPart),
 	}
 }
 
 func runGet(ctx context.Context, command *cli.Command, remote *client.Client) error {
 	source, local := command.Args().Get(0), command.Args().Get(1)
 	excluded, err := parseExclusions(command)
+	if err == nil {
+		err = refuseTreeSource(ctx, command, remote)
+	}
 	if err != nil {
 		return err
 	}
 	if local == "-" {
 		if command.Bool("recursive") {
-			return errors.New("-r needs a directory, not standard output")
+			return cmp.Or(checkPrefix(ctx, remote, formatDirectoryPrefix(source)),
+				errors.New("-r needs a directory, not standard output, unless PATH is a tree"))
 		}
 		reader, err := remote.Get(ctx, source, nil)
 		if err != nil {
@@ -64,7 +70,7 @@ func runGet(ctx context.Context, command *cli.Command, remote *client.Client) er
 		}
 		defer reader.Close()
 		counters.expectedBytes.Add(reader.Size)
-		return writeLocalFile(local, reader, counters)
+		return writeLocalFile(local, path.Base(source), reader, parseFileType(&reader.File), counters)
 	})
 }
 
@@ -93,7 +99,7 @@ func resolveSymlinks(name string) (_ string, descriptor *os.File, _ error) {
 }
 
 // writeLocalFile interprets local as cp does: it may be a directory, a symbolic link, a device or a file descriptor.
-func writeLocalFile(local string, reader *client.Reader, counters *progress) error {
+func writeLocalFile(local, baseName string, reader io.Reader, attributes localAttributes, counters *progress) error {
 	local, stream, err := resolveSymlinks(local)
 	if err != nil {
 		return err
@@ -109,14 +115,14 @@ func writeLocalFile(local string, reader *client.Reader, counters *progress) err
 	}
 	directory, name := filepath.Split(local)
 	if statErr == nil && info.IsDir() {
-		directory, name = local, path.Base(reader.Path)
+		directory, name = local, baseName
 	}
 	root, err := os.OpenRoot(cmp.Or(directory, "."))
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	return writeRegularFile(outputDirectory{root, new(sync.Mutex)}, name, reader, parseFileType(&reader.File), counters)
+	return writeRegularFile(outputDirectory{root, new(sync.Mutex)}, name, reader, attributes, counters)
 }
 
 // outputDirectory serializes the changes of a directory's entries. That costs less CPU than contention for the

@@ -41,6 +41,8 @@ type recursiveDownload struct {
 	mutex sync.Mutex
 	// symlinks maps local names to targets.
 	symlinks map[string]string
+	// trees has the trees under the prefix, each with its own directory.
+	trees []plannedFile
 }
 
 // plannedFile is a listed file whose local directory exists.
@@ -70,6 +72,11 @@ func (t transfer) getRecursively(
 	if err != nil {
 		return err
 	}
+	for _, file := range download.trees {
+		if err := download.extractTree(ctx, command, &file); err != nil {
+			return err
+		}
+	}
 	root := outputDirectory{download.target.handles.root, new(sync.Mutex)}
 	for name, target := range download.symlinks {
 		if existing, err := root.Readlink(name); err == nil && existing == target {
@@ -91,11 +98,24 @@ func (d *recursiveDownload) planFiles(ctx context.Context, directory string) ite
 			if err == nil {
 				planned, err = d.planFile(file)
 			}
-			if !yield(planned, err) || err != nil {
+			if err == nil && file.Tree != nil {
+				d.trees = append(d.trees, planned)
+			} else if !yield(planned, err) || err != nil {
 				return
 			}
 		}
 	}
+}
+
+func (d *recursiveDownload) extractTree(ctx context.Context, command *cli.Command, file *plannedFile) error {
+	return useTreePart(ctx, command, d.remote, treePart{treePath: file.Path}, func(opened openedPart) error {
+		isExcluded := func(path string, isDirectory bool) bool {
+			return d.exclusions.matchEntry(strings.TrimPrefix(file.Path, d.prefix)+"/"+path, isDirectory)
+		}
+		// filepath.Join would resolve a ".." of the user's directory lexically.
+		directory := formatDirectoryPrefix(d.target.handles.root.Name()) + file.directory.name
+		return extractPart(ctx, opened, directory, isExcluded, d.progress)
+	})
 }
 
 // listIncluded omits the excluded files, but creates the directories that contain them, as put -r saves those.
@@ -105,7 +125,11 @@ func (d *recursiveDownload) listIncluded(ctx context.Context, directory string) 
 			if err == nil && d.target.handles == nil {
 				err = d.target.openRoot(directory)
 			}
-			parent, isExcluded := d.exclusions.matchPath(strings.TrimPrefix(file.Path, d.prefix))
+			relativePath := strings.TrimPrefix(file.Path, d.prefix)
+			if file.Tree != nil {
+				relativePath = formatDirectoryPrefix(relativePath)
+			}
+			parent, isExcluded := d.exclusions.matchPath(relativePath)
 			if name, nameErr := localizeDirectory(parent); err == nil && isExcluded && nameErr == nil {
 				_, err = d.target.createDirectory(name, isSavedRecursively(&file))
 			}
@@ -127,7 +151,7 @@ func localizeDirectory(relativePath string) (string, error) {
 func (d *recursiveDownload) planFile(file client.File) (planned plannedFile, err error) {
 	planned.File = file
 	relativePath, localize := strings.TrimPrefix(file.Path, d.prefix), filepath.Localize
-	if isDirectoryMarker(&file) {
+	if isDirectoryMarker(&file) || file.Tree != nil {
 		localize = localizeDirectory
 	}
 	name, err := localize(relativePath)
@@ -136,6 +160,10 @@ func (d *recursiveDownload) planFile(file client.File) (planned plannedFile, err
 			file.Path, relativePath)
 	}
 	if planned.directory, err = d.target.createDirectory(filepath.Dir(name), isSavedRecursively(&file)); err != nil {
+		return planned, err
+	}
+	if file.Tree != nil {
+		planned.directory, err = d.target.createDirectory(name, false)
 		return planned, err
 	}
 	if isDirectoryMarker(&file) {

@@ -27,7 +27,7 @@ type progress struct {
 func reportProgress(command *cli.Command, verb string, work func(*progress) error) error {
 	var counters progress
 	output, start := command.Root().ErrWriter, time.Now()
-	if command.Bool("quiet") || !isTerminal(output) && !command.Bool("recursive") {
+	if command.Bool("quiet") || !isTerminal(output) && !isDirectoryCommand(command) {
 		return work(&counters)
 	}
 	stopBar := counters.startBar(command)
@@ -95,11 +95,21 @@ func (p *progress) addSave(result client.SaveResult, countedBytes int64) {
 	if isDirectoryMarker(&result.File) {
 		return
 	}
-	p.fileCount.Add(1)
+	if result.Tree != nil {
+		p.fileCount.Add(result.Tree.FileCount)
+	} else {
+		p.fileCount.Add(1)
+	}
 	p.byteCount.Add(result.Size - countedBytes)
 	if result.Deduplicated {
 		p.deduplicatedBytes.Add(result.Size)
 	}
+}
+
+// addFile counts a finished member of a tree.
+func (p *progress) addFile(size int64) {
+	p.fileCount.Add(1)
+	p.byteCount.Add(size)
 }
 
 // Write counts downloaded bytes.

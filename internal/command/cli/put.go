@@ -10,6 +10,7 @@ import (
 	"net/textproto"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -22,7 +23,7 @@ func newPutCommand() *cli.Command {
 	return &cli.Command{
 		Name: "put", Usage: "save a file or a directory tree", ArgsUsage: "LOCAL PATH",
 		Description: `LOCAL "-" is standard input. A PATH that ends in "/" gets the name of LOCAL appended.`,
-		Flags: append(newTransferFlags("save the contents of the directory LOCAL under PATH/"),
+		Flags: append(slices.Concat(newTransferFlags("save the contents of the directory LOCAL under PATH/"), newPutTreeFlags()),
 			newExcludeFlag(), newAllPathsFlag(),
 			&cli.StringFlag{
 				Name: "content-type", Usage: "the media `TYPE` that reads return (default: by the extension)",
@@ -52,11 +53,14 @@ func runPut(ctx context.Context, command *cli.Command, remote *client.Client) er
 		ctx = client.VerifyDuplicates(ctx)
 	}
 	excluded, err := parseExclusions(command)
-	if err != nil {
+	if err = cmp.Or(err, checkPutTreeFlags(command)); err != nil {
 		return err
 	}
 	return reportProgress(command, "saved", func(counters *progress) error {
 		saver := transfer{remote, counters}
+		if command.Bool("tree") {
+			return saver.putTree(ctx, command, localDirectory{directory: local, exclusions: excluded}, path, options)
+		}
 		if local == "-" {
 			if strings.HasSuffix(path, "/") {
 				return fmt.Errorf("PATH %q needs a file name for standard input", path)
@@ -72,7 +76,7 @@ func runPut(ctx context.Context, command *cli.Command, remote *client.Client) er
 			return saver.putFile(ctx, local, resolveTargetPath(path, filepath.Base(local)),
 				addFileType(options, info.Mode()))
 		case !command.Bool("recursive"):
-			return fmt.Errorf("%q is a directory; use -r", local)
+			return fmt.Errorf("%q is a directory; use -r or --tree", local)
 		}
 		return saver.putRecursively(ctx, command, localDirectory{directory: local, exclusions: excluded},
 			formatDirectoryPrefix(path), options)

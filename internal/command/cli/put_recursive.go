@@ -126,9 +126,7 @@ func (t transfer) putRecursively(
 			return err
 		}
 	}
-	tree.reportSkipped = func(name string) {
-		fmt.Fprintf(command.Root().ErrWriter, "skipped %q: not a regular file or a symbolic link\n", name)
-	}
+	tree.reportSkipped = func(name string) { reportSkipped(command, name) }
 	groups := paging.GroupBySize(expectBytes(t.progress, tree.walkFiles(), localFile.getSize), localFile.getSize)
 	return runTransfers(ctx, command, groups, func(ctx context.Context, files []localFile) error {
 		var saves, markerUpdates client.Batch
@@ -147,6 +145,10 @@ func (t transfer) putRecursively(
 		}
 		return t.applyBatch(ctx, &markerUpdates, client.ErrPrecondition, client.ErrImmutable)
 	})
+}
+
+func reportSkipped(command *cli.Command, name string) {
+	fmt.Fprintf(command.Root().ErrWriter, "skipped %q: not a regular file or a symbolic link\n", name)
 }
 
 // mayHaveMarkers returns false if nothing is stored under prefix.

@@ -20,7 +20,7 @@ func newRemoveCommand() *cli.Command {
 		Name: "rm", Usage: "delete a file or a directory tree", ArgsUsage: "PATH",
 		Flags: append(newTransferFlags("also delete everything under PATH/"),
 			&cli.BoolFlag{Name: "dry-run", Usage: "print the paths that would be deleted, and delete nothing"}),
-		Action: withSourcePath(runRemove),
+		Action: withSourcePath(runRemove, refusePartRemoval),
 	}
 }
 
@@ -51,7 +51,11 @@ func runRemove(ctx context.Context, command *cli.Command, remote *client.Client)
 	})
 }
 
-// removeFile sends no delete for the name of a mere tree. A full cluster may be unable to record its failure.
+func refusePartRemoval(_ context.Context, command *cli.Command, _ *client.Client, part treePart) error {
+	return fmt.Errorf("%q is inside the tree %q, which can only be deleted or replaced whole", command.Args().First(), part.treePath)
+}
+
+// removeFile sends no delete for the name of a mere prefix. A full cluster may be unable to record its failure.
 func removeFile(ctx context.Context, command *cli.Command, remote *client.Client, path string) error {
 	if command.Bool("recursive") {
 		if _, err := remote.Stat(client.KeepLastRead(ctx), path); errors.Is(err, client.ErrNotFound) {

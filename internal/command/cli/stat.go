@@ -27,6 +27,9 @@ func newStatCommand() *cli.Command {
 
 func runStat(ctx context.Context, command *cli.Command, remote *client.Client) error {
 	file, err := remote.Stat(ctx, command.Args().First())
+	if errors.Is(err, client.ErrNotFound) {
+		return runInsideTree(ctx, command, remote, runStatPart, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -45,6 +48,9 @@ func runStat(ctx context.Context, command *cli.Command, remote *client.Client) e
 		quoteUnprintable(file.Path),
 		file.Size, formatSize(file.Size), file.SHA256, file.Modified.Format(time.RFC3339),
 		quoteUnprintable(file.ContentType))
+	if file.Tree != nil {
+		fmt.Fprintf(table, "tree\t%d files, %d entries\n", file.Tree.FileCount, file.Tree.EntryCount)
+	}
 	for _, name := range slices.Sorted(maps.Keys(file.Metadata)) {
 		fmt.Fprintf(table, "metadata\t%s=%s\n", name, quoteUnprintable(file.Metadata[name]))
 	}
@@ -58,9 +64,9 @@ func runStat(ctx context.Context, command *cli.Command, remote *client.Client) e
 	return table.Flush()
 }
 
-// fetchStorage returns nil for an empty file, which has no blobs, and for a token without the admin grant.
+// fetchStorage returns nil for an empty file, which has no blobs, for a tree, and for a token without the admin grant.
 func fetchStorage(ctx context.Context, remote *client.Client, file client.File) (storage *schema.Storage, _ error) {
-	if file.Size == 0 {
+	if file.Size == 0 || file.Tree != nil {
 		return nil, nil
 	}
 	err := remote.CallJSON(ctx, http.MethodGet, "/v1/storage/"+file.SHA256, nil, &storage)

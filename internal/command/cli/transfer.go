@@ -25,6 +25,11 @@ func newRecursiveFlag(usage string) cli.Flag {
 	return &cli.BoolFlag{Name: "recursive", Aliases: []string{"r"}, Usage: usage}
 }
 
+// isDirectoryCommand reports whether -r or --tree is set.
+func isDirectoryCommand(command *cli.Command) bool {
+	return command.Bool("recursive") || command.Bool("tree")
+}
+
 func newTransferFlags(recursiveUsage string) []cli.Flag {
 	return []cli.Flag{newRecursiveFlag(recursiveUsage), newQuietFlag(), newParallelFlag(defaultParallelism)}
 }
@@ -84,13 +89,22 @@ func checkPrefix(ctx context.Context, remote *client.Client, prefix string) (err
 	return err
 }
 
-// withSourcePath is withClient for an action whose first argument must be a file unless -r is set.
-func withSourcePath(action func(context.Context, *cli.Command, *client.Client) error) cli.ActionFunc {
+// withSourcePath is withClient for an action whose first argument must be a file unless -r is set. partAction runs instead
+// if that argument names a tree or a part of one.
+func withSourcePath(action func(context.Context, *cli.Command, *client.Client) error, partAction partAction) cli.ActionFunc {
 	return withClient(func(ctx context.Context, command *cli.Command, remote *client.Client) error {
 		path, err := command.Args().First(), action(ctx, command, remote)
-		if errors.Is(err, client.ErrNotFound) && !command.Bool("recursive") &&
-			checkPrefix(ctx, remote, formatDirectoryPrefix(path)) == nil {
-			return fmt.Errorf("%q is a directory; use -r", path)
+		if errors.Is(err, client.ErrIsTree) {
+			return partAction(ctx, command, remote, treePart{treePath: path})
+		}
+		if !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+		if checkPrefix(ctx, remote, formatDirectoryPrefix(path)) != nil {
+			return runInsideTree(ctx, command, remote, partAction, err)
+		}
+		if !command.Bool("recursive") {
+			return newUseRecursiveError(path)
 		}
 		return err
 	})
