@@ -83,9 +83,7 @@ func (s *treeSave) buildNodes() (err error) {
 		if len(s.source.Times) != len(s.source.Entries) {
 			return fmt.Errorf("the source has %d times for %d entries", len(s.source.Times), len(s.source.Entries))
 		}
-		for _, modified := range s.source.Times {
-			s.timesData = tree.AppendTime(s.timesData, modified)
-		}
+		s.timesData = tree.EncodeTimes(s.source.Times)
 		times = new(Fingerprint(sha256.Sum256(s.timesData)))
 	}
 	s.nodes = tree.NodeSet{}

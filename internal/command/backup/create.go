@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/command/compare"
 )
 
 // maxReadAttempts bounds the versions of one path or tag that a run tries to read.
@@ -25,7 +27,9 @@ type creator struct {
 	remote   *client.Client
 	segments segmentWriter
 	// stored holds contents that the store is known to have.
-	stored                   *lru.Cache[content, struct{}]
+	stored *lru.Cache[content, struct{}]
+	// rootSizes has the trees that this run has stored whole, by the hash of their root.
+	rootSizes                *lru.Cache[string, int64]
 	copies                   singleflight.Group
 	copiedCount, copiedBytes atomic.Int64
 }
@@ -40,6 +44,7 @@ func Create(ctx context.Context, remote *client.Client, options Options) (*Summa
 	}
 	c := creator{job: newJob(options), remote: remote, segments: segmentWriter{store: options.Store, summary: summary}}
 	c.stored, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
+	c.rootSizes, _ = lru.New[string, int64](recentContentCount)
 	steps := []func(context.Context) error{
 		c.checkTarget, c.copyPolicies, c.copyFiles, c.copyImages, c.segments.flushSegment,
 	}
@@ -50,6 +55,9 @@ func Create(ctx context.Context, remote *client.Client, options Options) (*Summa
 	}
 	summary.Finished, summary.LostCount = time.Now().UTC(), c.failureCount
 	summary.CopiedCount, summary.CopiedBytes = c.copiedCount.Load(), c.copiedBytes.Load()
+	if summary.TreeCount > 0 {
+		summary.Version = treeFormatVersion
+	}
 	if err := commitSummary(ctx, options.Store, summary); err != nil {
 		return nil, err
 	}
@@ -89,9 +97,9 @@ func (c *creator) copySegment(ctx context.Context, files []client.File) error {
 	}
 	records := make([]record, len(files))
 	err := c.runParallel(ctx, len(files), func(ctx context.Context, index int) error {
-		switch err := c.copyFile(ctx, &files[index]); {
+		switch copied, err := c.copyPath(ctx, &files[index]); {
 		case err == nil:
-			records[index].File = &files[index]
+			records[index] = copied
 			c.reportProgress(records[index])
 		case isLost(err), errors.Is(err, errUnstable):
 			c.reportFailure(files[index].Path, err)
@@ -106,15 +114,31 @@ func (c *creator) copySegment(ctx context.Context, files []client.File) error {
 	return c.segments.addRecords(ctx, records)
 }
 
-// copyFile stores the content of file. If the path was overwritten since, it updates file to what it stored.
-func (c *creator) copyFile(ctx context.Context, file *client.File) error {
+// copyPath stores the file or the tree at the path of listed. If that was overwritten since, it stores a later version.
+func (c *creator) copyPath(ctx context.Context, listed *client.File) (copied record, err error) {
 	for range maxReadAttempts {
-		err := c.copyContent(ctx, getContent(file), func() (*client.Reader, error) { return c.openVersion(ctx, file) })
-		if !errors.Is(err, client.ErrPrecondition) { // An interrupted read cannot resume after an overwrite.
-			return err
+		if listed.Tree == nil {
+			copied = record{File: listed}
+			err = c.copyContent(ctx, getContent(listed), func() (*client.Reader, error) { return c.openVersion(ctx, listed) })
+		} else {
+			err = c.runForTree(ctx, func() error {
+				copiedTree, err := c.copyTree(ctx, listed)
+				copied = record{Tree: copiedTree}
+				return err
+			})
+		}
+		switch {
+		case errors.Is(err, client.ErrIsTree), errors.Is(err, client.ErrNotTree):
+			current, err := compare.StatWithHeaders(ctx, c.remote, listed.Path)
+			if err != nil {
+				return copied, err
+			}
+			*listed = current
+		case !errors.Is(err, client.ErrPrecondition): // An interrupted read cannot resume after an overwrite.
+			return copied, err
 		}
 	}
-	return errUnstable
+	return copied, errUnstable
 }
 
 // openVersion reads the path of file. If that has another content by now, it updates file.
@@ -170,18 +194,19 @@ func (c *creator) copyStream(ctx context.Context, expectedSize int64, open func(
 			return err
 		}
 		defer reader.Close()
-		item := getContent(&reader.File)
-		if err = writeContent(ctx, c.Store, item, reader); err == nil {
-			c.recordCopy(item)
-		}
-		return err
+		return c.storeCopy(ctx, getContent(&reader.File), reader)
 	})
 }
 
-func (c *creator) recordCopy(item content) {
+// storeCopy stores item, and counts it as copied.
+func (c *creator) storeCopy(ctx context.Context, item content, source io.Reader) error {
+	if err := writeContent(ctx, c.Store, item, source); err != nil {
+		return err
+	}
 	c.stored.Add(item, struct{}{})
 	c.copiedCount.Add(1)
 	c.copiedBytes.Add(item.Size)
+	return nil
 }
 
 func isLost(err error) bool {

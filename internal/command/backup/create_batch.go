@@ -10,13 +10,13 @@ import (
 )
 
 // copySmallContents stores the missing contents of the small ones among files, with batch reads. It skips a path that
-// has changed since its listing or whose content is lost, and so leaves it to copyFile.
+// has changed since its listing or whose content is lost, and so leaves it to copyPath.
 func (c *creator) copySmallContents(ctx context.Context, files []client.File) error {
 	var candidates []*client.File
 	isSelected := map[content]bool{}
 	for index := range files {
 		item := getContent(&files[index])
-		if item.Size <= maxSmallSize && !isSelected[item] && !c.stored.Contains(item) {
+		if files[index].Tree == nil && item.Size <= maxSmallSize && !isSelected[item] && !c.stored.Contains(item) {
 			isSelected[item], candidates = true, append(candidates, &files[index])
 		}
 	}
@@ -44,16 +44,12 @@ func (c *creator) copyBatch(ctx context.Context, files []*client.File) error {
 		switch {
 		case result.Err == nil && getContent(&result.File) == getContent(files[index]):
 			received = append(received, result)
-		case result.Err != nil && !isLost(result.Err) && !errors.Is(result.Err, client.ErrNotFound):
+		case result.Err != nil && !isLost(result.Err) && !errors.Is(result.Err, client.ErrNotFound) &&
+			!errors.Is(result.Err, client.ErrIsTree):
 			return result.Err
 		}
 	}
 	return c.runForItems(ctx, len(received), func(ctx context.Context, index int) error {
-		item := getContent(&received[index].File)
-		err := writeContent(ctx, c.Store, item, bytes.NewReader(received[index].Data))
-		if err == nil {
-			c.recordCopy(item)
-		}
-		return err
+		return c.storeCopy(ctx, getContent(&received[index].File), bytes.NewReader(received[index].Data))
 	})
 }

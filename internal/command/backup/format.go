@@ -2,7 +2,7 @@
 //
 // A Store holds two kinds of objects, which never change:
 //
-//	content/XX/SHA256  the bytes of a file, a blob, a manifest or a segment
+//	content/XX/SHA256  the bytes of a file, a blob, a manifest, a node of a tree or a segment
 //	backups/ID.json    a Summary, which names the segments of one backup
 //
 // A segment is a sequence of records, as JSON lines compressed with gzip. The summary is written last,
@@ -19,7 +19,11 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 1
+	// treeFormatVersion is that of a backup with a tree, so that the programs that would omit it refuse the backup.
+	treeFormatVersion = 2
+)
 
 // Summary describes one backup.
 type Summary struct {
@@ -52,6 +56,8 @@ type Counts struct {
 	LogicalBytes int64 `json:"logical_bytes"`
 	ImageCount   int64 `json:"image_count"`
 	TagCount     int64 `json:"tag_count"`
+	// TreeCount counts the directory trees. FileCount and LogicalBytes include their files.
+	TreeCount int64 `json:"tree_count,omitempty"`
 }
 
 // policy holds the fields that the administration API returns, and accepts as parameters.
@@ -67,6 +73,7 @@ type record struct {
 	File  *client.File `json:"file,omitempty"`
 	Image *imageRecord `json:"image,omitempty"`
 	Tag   *tagRecord   `json:"tag,omitempty"`
+	Tree  *treeRecord  `json:"tree,omitempty"`
 }
 
 type imageRecord struct {
@@ -111,6 +118,8 @@ func (r record) getPath() string {
 		return r.Image.Repository + "/"
 	case r.Tag != nil:
 		return r.Tag.Repository + "/"
+	case r.Tree != nil:
+		return r.Tree.Path
 	}
 	return r.File.Path
 }
@@ -122,10 +131,10 @@ func (r record) getName() string {
 	case r.Tag != nil:
 		return r.Tag.Repository + ":" + r.Tag.Name
 	}
-	return r.File.Path
+	return r.getPath()
 }
 
-// listContents returns the bytes that r owns. Those of a tag belong to its image.
+// listContents returns the bytes that r owns. Those of a tag belong to its image, and those of a tree need readTree.
 func (r record) listContents() (contents []content) {
 	switch {
 	case r.File != nil:
@@ -148,6 +157,8 @@ func (c *Counts) addRecord(r record) {
 		c.FileCount++
 	case r.Image != nil:
 		c.ImageCount++
+	case r.Tree != nil:
+		c.TreeCount, c.FileCount, c.LogicalBytes = c.TreeCount+1, c.FileCount+r.Tree.Tree.FileCount, c.LogicalBytes+r.Tree.Size
 	default:
 		c.TagCount++
 	}

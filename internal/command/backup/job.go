@@ -22,6 +22,7 @@ const (
 	// A batch or a file of more than maxSmallSize needs buffers, so a run transfers at most maxLargeTransfers at once.
 	maxSmallSize      = client.MaxBatchFileSize
 	maxLargeTransfers = 8
+	maxOpenTrees      = 4
 	// recentContentCount bounds the contents that a run remembers as stored or verified.
 	recentContentCount = 500_000
 )
@@ -41,7 +42,7 @@ type Options struct {
 // job is the state that all kinds of run share.
 type job struct {
 	Options
-	largeTransfers *semaphore.Weighted
+	largeTransfers, openTrees *semaphore.Weighted
 	// itemRequests bounds the requests that all running batches make for single files.
 	itemRequests *semaphore.Weighted
 
@@ -52,7 +53,7 @@ type job struct {
 func newJob(options Options) *job {
 	return &job{
 		Options: options, largeTransfers: semaphore.NewWeighted(maxLargeTransfers),
-		itemRequests: semaphore.NewWeighted(int64(options.Parallelism)),
+		itemRequests: semaphore.NewWeighted(int64(options.Parallelism)), openTrees: semaphore.NewWeighted(maxOpenTrees),
 	}
 }
 

@@ -172,6 +172,8 @@ func (r *restorer) restoreRecord(ctx context.Context, item record) error {
 		return r.restoreImage(ctx, item.Image)
 	case item.Tag != nil:
 		return r.restoreTag(ctx, item.Tag)
+	case item.Tree != nil:
+		return r.runForTree(ctx, func() error { return r.restoreTree(ctx, item.Tree) })
 	}
 	return r.restoreFile(ctx, item.File)
 }

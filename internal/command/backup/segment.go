@@ -64,7 +64,7 @@ func readSegment(ctx context.Context, store Store, segment content) (records []r
 	}
 	for decoder := json.NewDecoder(decompressor); decoder.More(); {
 		var r record
-		if err := decoder.Decode(&r); err != nil || r == (record{}) {
+		if err := decoder.Decode(&r); err != nil || r == (record{}) || r.Tree != nil && r.Tree.Tree == nil {
 			return nil, fmt.Errorf("%w: record %d of segment %s is invalid", errDamaged, len(records), segment.SHA256)
 		}
 		records = append(records, r)

@@ -70,8 +70,8 @@ func ReadSummary(ctx context.Context, store Store, id string) (*Summary, error) 
 	if !strings.HasSuffix(id, describeBytes(data).SHA256[:idHashLength]) || json.Unmarshal(data, summary) != nil {
 		return nil, fmt.Errorf("%w: %s does not match the hash in its name", errDamaged, name)
 	}
-	if summary.Version != formatVersion {
-		return nil, fmt.Errorf("backup %s has format %d, expected %d", id, summary.Version, formatVersion)
+	if summary.Version != formatVersion && summary.Version != treeFormatVersion {
+		return nil, fmt.Errorf("backup %s has format %d, expected at most %d", id, summary.Version, treeFormatVersion)
 	}
 	return summary, nil
 }

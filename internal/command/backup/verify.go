@@ -31,19 +31,28 @@ type verifier struct {
 	checks *lru.Cache[content, func() error]
 }
 
-func (v *verifier) verifyRecord(ctx context.Context, r record) error {
+func (v *verifier) verifyRecord(ctx context.Context, r record) (err error) {
 	defer v.reportProgress(r)
+	if r.Tree != nil {
+		err = v.runForTree(ctx, func() error { return v.verifyTree(ctx, r.Tree) })
+	}
 	for _, item := range r.listContents() {
-		check := sync.OnceValue(func() error { return copyVerified(ctx, v.Store, item, io.Discard) })
-		if earlier, exists, _ := v.checks.PeekOrAdd(item, check); exists {
-			check = earlier
-		}
-		if err := check(); errors.Is(err, errDamaged) {
-			v.reportFailure(r.getName(), err)
-			return nil
-		} else if err != nil {
-			return err
+		if err == nil {
+			err = v.verifyContent(ctx, item)
 		}
 	}
-	return nil
+	if errors.Is(err, errDamaged) {
+		v.reportFailure(r.getName(), err)
+		return nil
+	}
+	return err
+}
+
+// verifyContent shares its result with other records, so ctx must be that of the whole run.
+func (v *verifier) verifyContent(ctx context.Context, item content) error {
+	check := sync.OnceValue(func() error { return copyVerified(ctx, v.Store, item, io.Discard) })
+	if earlier, exists, _ := v.checks.PeekOrAdd(item, check); exists {
+		check = earlier
+	}
+	return check()
 }

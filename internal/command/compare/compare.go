@@ -14,7 +14,7 @@ import (
 
 // FindDifference returns "content", the name of a header in which a and b differ, or "".
 func FindDifference(a, b *client.File) string {
-	if a.SHA256 != b.SHA256 {
+	if !haveSameContent(a, b) {
 		return "content"
 	}
 	return convertAttributes(a).FindDifference(convertAttributes(b))
@@ -22,10 +22,15 @@ func FindDifference(a, b *client.File) string {
 
 // FindConflict is FindDifference, but returns "" for files that an immutable prefix takes as the same.
 func FindConflict(a, b *client.File) string {
-	if a.SHA256 != b.SHA256 {
+	if !haveSameContent(a, b) {
 		return "content"
 	}
 	return convertAttributes(a).FindConflict(convertAttributes(b))
+}
+
+// haveSameContent tells a tree from a file with the bytes of its root node.
+func haveSameContent(a, b *client.File) bool {
+	return a.SHA256 == b.SHA256 && (a.Tree == nil) == (b.Tree == nil)
 }
 
 func convertAttributes(file *client.File) *core.Attributes {

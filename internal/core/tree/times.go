@@ -37,3 +37,12 @@ func DecodeTimes(data []byte) []time.Time {
 	}
 	return times
 }
+
+// EncodeTimes is the inverse of DecodeTimes.
+func EncodeTimes(times []time.Time) []byte {
+	data := make([]byte, 0, len(times)*TimeSize)
+	for _, modified := range times {
+		data = AppendTime(data, modified)
+	}
+	return data
+}
