@@ -91,7 +91,7 @@ func (e *extraction) run(ctx context.Context, source *client.Tree, members []cli
 	if err := source.ReadMembers(ctx, members, e.writeBlock); err != nil {
 		return err
 	}
-	if err := e.writeSymlinks(members); err != nil {
+	if err := cmp.Or(e.writeSymlinks(members), context.Cause(ctx)); err != nil {
 		return err
 	}
 	// No other program has written to the staging directory.

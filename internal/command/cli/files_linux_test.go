@@ -145,6 +145,10 @@ func TestGetLimitsConcurrentRequests(t *testing.T) {
 		var distinctRequests sync.Map // A hedge repeats the path and the body.
 		var requestCount atomic.Int64
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodHead {
+				http.NotFound(w, r)
+				return
+			}
 			if r.Method == http.MethodPost || strings.Contains(r.URL.Path, "/tree/") {
 				body, _ := io.ReadAll(r.Body)
 				if _, isRepeated := distinctRequests.LoadOrStore(r.URL.Path+string(body), nil); !isRepeated {

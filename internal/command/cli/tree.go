@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -61,8 +62,9 @@ func isTree(ctx context.Context, remote *client.Client, path string) (bool, erro
 		return false, nil
 	}
 	file, err := remote.Stat(client.KeepLastRead(ctx), path)
-	// A prefix is not always a valid path.
-	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Status/100 == 4 {
+	failure, isResponse := errors.AsType[*client.Error](err)
+	isInvalidPath := isResponse && failure.Status == http.StatusBadRequest
+	if isInvalidPath || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrForbidden) {
 		return false, nil
 	}
 	return file.Tree != nil, err
