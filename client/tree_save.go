@@ -129,7 +129,7 @@ func (s *treeSave) saveWithLease(ctx context.Context, link *treeLink) (err error
 			err = stager.stageChanges(ctx)
 		}
 		for attemptCount := 1; err == nil; attemptCount++ {
-			if err = link.send(ctx); !errors.Is(err, ErrContentMissing) || attemptCount == maxTreeAttempts {
+			if err = link.send(ctx); !errors.Is(err, ErrContentMissing) || attemptCount == maxTreeAttempts+s.root.Level {
 				return err
 			}
 			err = stager.stageLost(ctx, link.lost)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -78,7 +79,7 @@ func readTar(input io.Reader) (testFiles, error) {
 		if err == nil && header.Typeflag == tar.TypeReg {
 			files[strings.TrimPrefix(header.Name, "./")], err = io.ReadAll(archive)
 		}
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return files, nil
 		} else if err != nil {
 			return nil, err

@@ -129,9 +129,14 @@ func runStatPart(ctx context.Context, command *cli.Command, remote *client.Clien
 		record := opened.describeMember(&member, times)
 		return printValue(command, record, func(w io.Writer) {
 			for _, field := range [][2]string{
-				{"path", record.Path}, {"tree", record.TreePath}, {"type", record.Type}, {"mode", record.Mode},
-				{"size", fmt.Sprintf("%d (%s)", record.Size, formatSize(record.Size))}, {"sha256", record.SHA256},
-				{"target", record.Target}, {"modified", record.Modified.Format(time.RFC3339)},
+				{"path", record.Path},
+				{"tree", record.TreePath},
+				{"type", record.Type},
+				{"mode", record.Mode},
+				{"size", fmt.Sprintf("%d (%s)", record.Size, formatSize(record.Size))},
+				{"sha256", record.SHA256},
+				{"target", record.Target},
+				{"modified", record.Modified.Format(time.RFC3339)},
 			} {
 				if field[1] != "" {
 					fmt.Fprintf(w, "%s\t%s\n", field[0], quoteUnprintable(field[1]))
