@@ -59,6 +59,9 @@ func newRootCommand() *cli.Command {
 			[]*cli.Command{
 				newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(),
 				newRemoveCommand(), newCopyCommand(),
+			},
+			newMountCommands(),
+			[]*cli.Command{
 				newUsageCommand(), newTrashCommand(), newFindCommand(), newImageCommand(), newBackupCommand(),
 				newStatusCommand(), newFsckCommand(), newNodeCommand(), newDiskCommand(), newRecoverCommand(),
 				newUpgradeCommand(),

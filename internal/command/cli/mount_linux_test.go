@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nativetest"
+)
+
+// runShell reads a mount from another process, because a process that waits for its own file system can deadlock.
+func runShell(t *testing.T, script string) (string, error) {
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", script).CombinedOutput()
+	return string(output), err
+}
+
+func TestMount(t *testing.T) {
+	if os.Getuid() != 0 || unix.Access("/dev/fuse", unix.W_OK) != nil {
+		t.Skip("the test needs root and /dev/fuse")
+	}
+	cluster, urls := nativetest.Start(t)
+	t.Chdir(t.TempDir())
+	t.Setenv("DEDUPVOL_ENDPOINTS", strings.Join(urls, ","))
+	t.Setenv(tokenVariable, cluster.RootToken.FormatBearer())
+	large, lost := make([]byte, client.MaxBatchFileSize+1), make([]byte, 100)
+	random := rand.NewChaCha8([32]byte{})
+	_, _ = random.Read(large)
+	_, _ = random.Read(lost)
+	require.NoError(t, os.CopyFS("source", fstest.MapFS{
+		"bin/tool": {Data: []byte("#!/bin/sh\ncat mounted/link\n"), Mode: 0o755}, "bin/data": {Data: []byte("data")},
+		"link": {Data: []byte("bin/data"), Mode: fs.ModeSymlink}, "large": {Data: large}, "empty": {Mode: fs.ModeDir},
+	}))
+	require.NoError(t, os.Mkdir("mounted", 0o700))
+	requireSuccess(t, "put --tree --times source tree")
+
+	t.Run("a command runs from the mount, and its reads are prefetched for the next", func(t *testing.T) {
+		require.Equal(t, "data", requireSuccess(t, "mount --prefetch-list list tree mounted -- mounted/bin/tool"))
+		require.Equal(t, prefetchListHeader+"bin/data\x00bin/tool", requireSuccess(t, "get list -"))
+		require.NoError(t, os.WriteFile("wait.sh", []byte("until grep -qrx data cache; do sleep 0.01; done"), 0o600))
+		requireSuccess(t, "mount --cache-dir cache --prefetch-list list tree mounted -- timeout 60 sh wait.sh")
+		requireEntryCount(t, "mounted", 0)
+		requireFailure(t, "mount tree/bin mounted -- test -e mounted/link", "exit status 1")
+		requireSuccess(t, "put - other")
+		requireFailure(t, "mount --prefetch-list other tree mounted -- true", "not a prefetch list")
+	})
+
+	t.Run("the version outlives its path and a node, and a lost file gives EIO", func(t *testing.T) {
+		require.NoError(t, os.WriteFile("source/lost", lost, 0o600))
+		requireSuccess(t, "put --tree --times source tree")
+		require.NotZero(t, cluster.CorruptAllBlobs(lost))
+		ctx, cancel := context.WithCancel(t.Context())
+		result := make(chan error, 1)
+		go func() { result <- newRootCommand().Run(ctx, strings.Fields("dedupvol mount tree mounted")) }()
+		defer func() {
+			cancel()
+			require.NoError(t, <-result)
+		}()
+		require.Eventually(t, func() bool {
+			_, err := runShell(t, "test -e mounted/bin")
+			return err == nil
+		}, time.Minute, 10*time.Millisecond)
+		output, _ := runShell(t, "cat mounted/lost; touch mounted/new")
+		require.Contains(t, strings.ToLower(output), syscall.EIO.Error())
+		require.Contains(t, strings.ToLower(output), syscall.EROFS.Error())
+
+		requireSuccess(t, "rm tree")
+		cluster.StopNode(0)
+		output, err := runShell(t, `list() { (cd $1 && find . -printf '%p %M %T@ %l\n' | sort); }
+			diff -r --no-dereference -x lost source mounted && test "$(list source)" = "$(list mounted)"`)
+		require.NoError(t, err, output)
+	})
+}

@@ -1,0 +1,175 @@
+package mount
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/core/tree"
+)
+
+var fileTypes = map[tree.Type]uint32{
+	client.TypeFile: syscall.S_IFREG, client.TypeDirectory: syscall.S_IFDIR, client.TypeSymlink: syscall.S_IFLNK,
+}
+
+// entry is a member of the mounted tree.
+type entry struct {
+	*client.TreeMember
+	mount    *Mount
+	modified time.Time
+	children []*entry
+	wasRead  atomic.Bool
+	// prefetched is nil, or is closed once the prefetch has passed the file.
+	prefetched  chan struct{}
+	prefetchEnd sync.Once
+
+	mutex sync.Mutex
+	// content is loaded by the first read, and released by the last of openCount handles.
+	content   io.ReaderAt
+	openCount int
+}
+
+func (e *entry) finishPrefetch() { e.prefetchEnd.Do(func() { close(e.prefetched) }) }
+
+func (e *entry) getStableAttributes() fs.StableAttr {
+	return fs.StableAttr{Mode: fileTypes[e.Type], Ino: uint64(e.Index) + 1}
+}
+
+func (e *entry) describe(attributes *fuse.Attr) {
+	attributes.Mode, attributes.Size = uint32(e.Mode), uint64(e.Size)
+	if e.Type == client.TypeSymlink {
+		attributes.Mode, attributes.Size = 0o777, uint64(len(e.Target))
+	}
+	attributes.Nlink = 1 // For a directory, this tells find that the number of subdirectories is unknown.
+	attributes.SetTimes(&e.modified, &e.modified, &e.modified)
+}
+
+// getContent repeats a download that has failed for an earlier read.
+func (e *entry) getContent() (_ io.ReaderAt, err error) {
+	if e.wasRead.Store(true); e.prefetched != nil {
+		<-e.prefetched
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.content == nil {
+		e.content, err = e.loadContent()
+	}
+	return e.content, err
+}
+
+func (e *entry) loadContent() (io.ReaderAt, error) {
+	reader, err := e.mount.source.OpenFile(e.mount.ctx, *e.TreeMember)
+	if err != nil {
+		return nil, err
+	}
+	if cached, isCached := reader.(*os.File); isCached {
+		return cached, nil
+	}
+	defer reader.Close()
+	if e.Size <= client.MaxBatchFileSize {
+		data := make([]byte, e.Size)
+		if _, err := io.ReadFull(reader, data); err != nil {
+			return nil, err
+		}
+		return bytes.NewReader(data), nil
+	}
+	spool, err := os.CreateTemp("", "dedupvol-mount-")
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(spool.Name()); err == nil {
+		_, err = io.Copy(spool, reader)
+	}
+	if err != nil {
+		_ = spool.Close()
+		return nil, err
+	}
+	return spool, nil
+}
+
+// inode serves an entry for as long as the kernel remembers it.
+type inode struct {
+	fs.Inode
+	*entry
+}
+
+var (
+	_ fs.NodeGetattrer  = (*inode)(nil)
+	_ fs.NodeLookuper   = (*inode)(nil)
+	_ fs.NodeReaddirer  = (*inode)(nil)
+	_ fs.NodeReadlinker = (*inode)(nil)
+	_ fs.NodeOpener     = (*inode)(nil)
+	_ fs.FileReader     = (*handle)(nil)
+	_ fs.FileReleaser   = (*handle)(nil)
+)
+
+func (n *inode) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	n.describe(&out.Attr)
+	return 0
+}
+
+func (n *inode) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	child := n.mount.entries[path.Join(n.entry.Path, name)]
+	if child == nil {
+		return nil, syscall.ENOENT
+	}
+	child.describe(&out.Attr)
+	return n.NewInode(ctx, &inode{entry: child}, child.getStableAttributes()), 0
+}
+
+func (n *inode) Readdir(context.Context) (fs.DirStream, syscall.Errno) {
+	listed := make([]fuse.DirEntry, len(n.children))
+	for index, child := range n.children {
+		attributes := child.getStableAttributes()
+		listed[index] = fuse.DirEntry{Name: path.Base(child.Path), Mode: attributes.Mode, Ino: attributes.Ino}
+	}
+	return fs.NewListDirStream(listed), 0
+}
+
+func (n *inode) Readlink(context.Context) ([]byte, syscall.Errno) { return []byte(n.Target), 0 }
+
+// Open loads nothing, because the kernel may have the pages of an earlier read.
+func (n *inode) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.openCount++
+	return &handle{n.entry}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, 0
+}
+
+type handle struct{ *entry }
+
+func (h *handle) Read(_ context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	buffer = buffer[:max(min(int64(len(buffer)), h.Size-offset), 0)]
+	content, err := h.getContent()
+	if err == nil {
+		_, err = io.ReadFull(io.NewSectionReader(content, offset, int64(len(buffer))), buffer)
+	}
+	if err != nil {
+		h.mount.options.OnError(fmt.Errorf("read %q: %w", h.Path, err))
+		return nil, syscall.EIO
+	}
+	return fuse.ReadResultData(buffer), 0
+}
+
+func (h *handle) Release(context.Context) syscall.Errno {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.openCount--; h.openCount == 0 {
+		if file, isFile := h.content.(io.Closer); isFile {
+			_ = file.Close()
+		}
+		h.content = nil
+	}
+	return 0
+}
