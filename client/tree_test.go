@@ -185,8 +185,8 @@ func TestTrees(t *testing.T) {
 	})
 
 	t.Run("a file that changes after its hash fails the save", func(t *testing.T) {
-		for _, name := range []string{"file-000", "file-001", "large"} {
-			changing := generateFiles(2, 2)
+		for index, name := range []string{"file-000", "file-001", "large"} {
+			changing := generateFiles(byte(20+index), 2)
 			source := changing.buildSource()
 			changing[name] = append([]byte{changing[name][0] + 1}, changing[name][1:]...)
 			_, err := root.SaveTree(ctx, "job/changing", source, nil)

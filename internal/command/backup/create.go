@@ -121,11 +121,8 @@ func (c *creator) copyPath(ctx context.Context, listed *client.File) (copied rec
 			copied = record{File: listed}
 			err = c.copyContent(ctx, getContent(listed), func() (*client.Reader, error) { return c.openVersion(ctx, listed) })
 		} else {
-			err = c.runForTree(ctx, func() error {
-				copiedTree, err := c.copyTree(ctx, listed)
-				copied = record{Tree: copiedTree}
-				return err
-			})
+			copied = record{}
+			copied.Tree, err = c.copyTree(ctx, listed)
 		}
 		switch {
 		case errors.Is(err, client.ErrIsTree), errors.Is(err, client.ErrNotTree):

@@ -13,13 +13,27 @@ import (
 // treeReadParallelism bounds the blocks of one tree that are in memory.
 const treeReadParallelism = 4
 
-// copyTree stores the current version of the tree listed. It looks for every content in the store, because a stored node
-// may come from an ordinary file or an interrupted run. Only a root that this run has copied is skipped.
-func (c *creator) copyTree(ctx context.Context, listed *client.File) (*treeRecord, error) {
-	if rootSize, isCopied := c.rootSizes.Get(listed.SHA256); isCopied {
-		return &treeRecord{File: *listed, RootSize: rootSize}, nil
+// copyTree stores the tree listed unless this run has, or else a later version of its path.
+func (c *creator) copyTree(ctx context.Context, listed *client.File) (copied *treeRecord, err error) {
+	for isOwnCopy := false; !isOwnCopy; { // As in copyContent, only the success of a concurrent copy counts.
+		if rootSize, isCopied := c.rootSizes.Get(listed.SHA256); isCopied {
+			return &treeRecord{File: *listed, RootSize: rootSize}, nil
+		}
+		_, _, _ = c.copies.Do("tree "+listed.SHA256, func() (any, error) {
+			isOwnCopy, err = true, c.runForTree(ctx, func() (err error) {
+				copied, err = c.copyCurrentTree(ctx, listed.Path)
+				return err
+			})
+			return nil, nil
+		})
 	}
-	opened, err := c.remote.OpenTree(ctx, listed.Path, &client.TreeOptions{Parallelism: treeReadParallelism})
+	return copied, err
+}
+
+// copyCurrentTree looks for every content in the store, because a stored node may come from an ordinary file or from an
+// interrupted run.
+func (c *creator) copyCurrentTree(ctx context.Context, path string) (*treeRecord, error) {
+	opened, err := c.remote.OpenTree(ctx, path, &client.TreeOptions{Parallelism: treeReadParallelism})
 	if err != nil {
 		return nil, err
 	}
