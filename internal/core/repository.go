@@ -26,7 +26,7 @@ func (p Path) SplitRepository() (name, rest string, isInRepository bool) {
 // a repository. No prefix covers any other hidden path.
 func (p Path) GetPolicyPath() (_ Path, isCovered bool) {
 	if !p.IsHidden() {
-		return p, true
+		return p.TrimStripe(), true
 	}
 	name, _, isInRepository := p.SplitRepository()
 	return Path(name + "/"), isInRepository
@@ -77,5 +77,5 @@ func (p Path) GetDisplayName() string {
 	if p.IsHidden() {
 		return p.GetImageReference()
 	}
-	return string(p)
+	return string(p.TrimStripe())
 }

@@ -65,6 +65,7 @@ type contentSearch struct {
 }
 
 func (s *contentSearch) addRef(ref index.Ref) {
+	ref.Path = ref.Path.TrimStripe()
 	if policyPath, isCovered := ref.Path.GetPolicyPath(); isCovered && s.token.Authorize(auth.Read, policyPath) == nil {
 		s.refs = append(s.refs, ref)
 	}

@@ -246,7 +246,7 @@ func (b *statusBuilder) addConditions(host string, usage *control.Usage) {
 func (b *statusBuilder) addDamage() {
 	b.divergences = b.mirror.ListDivergences()
 	for _, path := range b.mirror.ListDamage(shard.Namespace) {
-		b.damage = append(b.damage, fmt.Sprintf("path %q has no ref", path))
+		b.damage = append(b.damage, fmt.Sprintf("path %q has no ref", core.Path(path).TrimStripe()))
 	}
 	for _, fingerprint := range b.mirror.ListDamage(shard.Index) {
 		b.damage = append(b.damage, fmt.Sprintf("SHA-256 %x has a wrong ref count", fingerprint))

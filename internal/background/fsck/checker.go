@@ -131,7 +131,7 @@ func (a *audit) checkLinks(ctx context.Context) error {
 			return err
 		}
 		for _, ref := range dangling {
-			a.report.recordProblem(DanglingLinks, 1, "path %q, SHA-256 %s", ref.Path, ref.Fingerprint)
+			a.report.recordProblem(DanglingLinks, 1, "path %q, SHA-256 %s", ref.Path.TrimStripe(), ref.Fingerprint)
 		}
 	}
 	return nil
@@ -161,13 +161,13 @@ func (a *audit) checkBacklog(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		a.report.recordProblem(OutboxRows, int64(len(acquisitions)), "acquisition for path %q", acquisitions[0].Key)
+		a.report.recordProblem(OutboxRows, int64(len(acquisitions)), "acquisition for path %q", core.Path(acquisitions[0].Key).TrimStripe())
 	}
 	for releases, err := range namespace.Releases.ScanShards(ctx, a.config.Router) {
 		if err != nil {
 			return err
 		}
-		a.report.recordProblem(OutboxRows, int64(len(releases)), "release for path %q", releases[0].Key)
+		a.report.recordProblem(OutboxRows, int64(len(releases)), "release for path %q", core.Path(releases[0].Key).TrimStripe())
 	}
 	for deletions, err := range index.Deletions.ScanShards(ctx, a.config.Router) {
 		if err != nil {

@@ -250,7 +250,7 @@ func (c *refCursor) countRefs(ctx context.Context, key shard.Key) (count int64, 
 		}
 		switch refKey := index.EncodeKey(c.page[0].Fingerprint); {
 		case refKey == key:
-			count, path = count+1, c.page[0].Path
+			count, path = count+1, c.page[0].Path.TrimStripe()
 		case refKey < key || key == "":
 			if err := c.checkRefWithoutEntry(ctx, c.page[0].Fingerprint); err != nil {
 				return count, path, err
@@ -279,7 +279,7 @@ func (c *refCursor) loadPage(ctx context.Context) (err error) {
 	c.report.RefCount += int64(len(c.page))
 	orphaned, err := c.selectRefs(ctx, c.page, fence.Absent)
 	for _, ref := range orphaned {
-		c.report.recordProblem(OrphanedRefs, 1, "ref %s for path %q", ref.ID, ref.Path)
+		c.report.recordProblem(OrphanedRefs, 1, "ref %s for path %q", ref.ID, ref.Path.TrimStripe())
 	}
 	return err
 }

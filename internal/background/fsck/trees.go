@@ -126,7 +126,7 @@ func (a *audit) checkSubtreeRefs(ctx context.Context) error {
 		a.report.RefCount += int64(len(refs))
 		orphaned, err := a.selectRefs(ctx, refs, fence.Absent)
 		for _, ref := range orphaned {
-			a.report.recordProblem(OrphanedRefs, 1, "ref %s of subtree %s for path %q", ref.ID, ref.Fingerprint, ref.Path)
+			a.report.recordProblem(OrphanedRefs, 1, "ref %s of subtree %s for path %q", ref.ID, ref.Fingerprint, ref.Path.TrimStripe())
 		}
 		return err
 	})

@@ -43,7 +43,8 @@ func (v *Volume) checkReserve(ctx context.Context, target *Target, fingerprint c
 // checkShardReserve fails if the quorum of the shard of key depends on a voter whose reserve is low. A minority of such
 // voters refuses nothing, because a single full host must not stop the saves.
 func (v *Volume) checkShardReserve(kind shard.Kind, key shard.Key) error {
-	descriptor, _ := v.config.Router.Map().Lookup(kind, key)
+	shards := v.config.Router.Map()
+	descriptor, _ := shards.Lookup(kind, shards.LocateKey(kind, key))
 	var fullHosts []string
 	writableCount := 0
 	for _, replica := range descriptor.Replicas {

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -28,24 +29,40 @@ type AgedPage struct {
 	Files []core.File
 	// NextExpiry is at most the earliest expiry of the files that the page covers and omits.
 	NextExpiry core.Timestamp
-	// Next is the first path that the page does not cover, or empty after the last page.
+	// Next is the first stored path that the page does not cover, or empty after the last page.
 	Next core.Path
 }
 
-// ListAged returns files under rule.Prefix for which rule.ComputeExpiry is at most now, in order. It covers the
-// paths from start onward and, unless end is empty, below end. It reads only the blocks that have an old enough link.
+// ListAged returns files under rule.Prefix for which rule.ComputeExpiry is at most now. It covers the stored paths from
+// start onward and, unless end is empty, below end, in their order: striped files follow all others, stripe by stripe. It
+// reads only the blocks that have an old enough link.
 func (c Client) ListAged(
 	ctx context.Context, rule core.Policy, now core.Timestamp, start, end core.Path,
-) (AgedPage, error) {
-	keys := makePrefixRange(rule.Prefix)
-	if keys.start = max(keys.start, shard.Key(start)); end != "" {
-		keys.end = min(keys.end, shard.Key(end))
-	}
-	if keys.start >= keys.end {
+) (page AgedPage, err error) {
+	bounds := keyRange{shard.Key(start), cmp.Or(shard.Key(end), maxKey)}
+	keys, hasKeys := c.findStoredRange(rule.Prefix, bounds)
+	if !hasKeys {
 		return AgedPage{NextExpiry: math.MaxInt64}, nil
 	}
-	request := &agedRequest{Rule: rule, Now: now, End: keys.end}
-	return agedQuery.Call(ctx, c.router, fsm.Header{Key: keys.start}, request)
+	page, err = agedQuery.Call(ctx, c.router, fsm.Header{Key: keys.start}, &agedRequest{Rule: rule, Now: now, End: keys.end})
+	for index := range page.Files {
+		page.Files[index].Path = page.Files[index].Path.TrimStripe()
+	}
+	if later, hasLater := c.findStoredRange(rule.Prefix, keyRange{keys.end, bounds.end}); hasLater && page.Next == "" {
+		page.Next = core.Path(later.start)
+	}
+	return page, err
+}
+
+// findStoredRange returns the first range within bounds that stores paths under prefix.
+func (c Client) findStoredRange(prefix core.Path, bounds keyRange) (_ keyRange, exists bool) {
+	paths := makePrefixRange(prefix)
+	for _, stored := range append([]keyRange{paths}, c.listStripedParts(paths)...) {
+		if keys := (keyRange{max(stored.start, bounds.start), min(stored.end, bounds.end)}); keys.start < keys.end {
+			return keys, true
+		}
+	}
+	return keyRange{}, false
 }
 
 // ReadTime returns the time by the clocks of the voters of the shard that covers path.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -44,6 +45,8 @@ type creation struct {
 	Child   core.Path
 	Created core.Timestamp
 }
+
+func (c creation) trimStripe() creation { return creation{c.Child.TrimStripe(), c.Created} }
 
 // timesResponse has the lowest core.File.GetCreated and the highest core.File.GetLastWrite of a range.
 type timesResponse struct {
@@ -130,7 +133,7 @@ func (c Client) MeasureTimes(
 			callBatch:   timesQuery.CallBatch,
 			newRequest:  func(end shard.Key) shard.Key { return end },
 			getShardEnd: func(response timesResponse) shard.Key { return response.ShardEnd },
-		}.callRanges(ctx, c.router, ranges)
+		}.callPaths(ctx, c, ranges)
 		if err := cmp.Or(errs...); err != nil {
 			return nil, err
 		}
@@ -156,15 +159,15 @@ func (c Client) queryCreations(
 	responses, errs := rangeOperation[creationRequest, creationResponse]{
 		callBatch: creationQuery.CallBatch,
 		newRequest: func(end shard.Key) creationRequest {
-			request.End = end
+			request.End, request.Prefix = end, core.Path(end).GetStripe()+request.Prefix.TrimStripe()
 			return request
 		},
 		getShardEnd: func(response creationResponse) shard.Key { return response.ShardEnd },
-	}.callRanges(ctx, c.router, ranges)
+	}.callPaths(ctx, c, ranges)
 	directories, files = creationSet{}, creationSet{}
 	for _, response := range slices.Concat(responses...) {
-		directories.addCreations(response.Directories...)
-		files.addCreations(response.Files...)
+		directories.addCreations(batching.Map(response.Directories, creation.trimStripe)...)
+		files.addCreations(batching.Map(response.Files, creation.trimStripe)...)
 	}
 	directories.keepLatest(request.Limit)
 	files.keepLatest(request.Limit)

@@ -46,3 +46,9 @@ func (c Client) UnlinkPaths(ctx context.Context, paths []core.Path) error {
 	}
 	return nil
 }
+
+// PrepareStripes performs StripeRange up to its last command, which commit sends.
+func (c Client) PrepareStripes(ctx context.Context, keys shard.KeyRange) (commit func() (shard.KeyRange, error), _ error) {
+	plan, err := c.prepareStripes(ctx, keys)
+	return func() (shard.KeyRange, error) { return c.commitStripes(ctx, &plan) }, err
+}

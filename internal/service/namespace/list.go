@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -19,6 +20,8 @@ const (
 	// in parallel, up to maxListFanout.
 	listFanoutFactor = 8
 	maxListFanout    = 32
+	// stripeLimitMargin covers the variance of the stripes' shares of a short page.
+	stripeLimitMargin = 8
 )
 
 // List returns one page. It reads only the shards that the page covers, and each path linearizably.
@@ -48,36 +51,118 @@ func (c Client) queryPage(ctx context.Context, request core.ListRequest, memory 
 	} else if request.After != "" {
 		start = max(start, request.After+"\x01") // no path contains a NUL byte
 	}
-	var listing core.Listing
 	// One item beyond the limit shows whether another page follows.
 	query.Limit = limit + 1
-	for fanout := 1; query.Limit > 0; {
-		starts := c.listShardStarts(keyRange{shard.Key(start), shard.Key(findPrefixEnd(request.Prefix))}, fanout)
-		pages, err := c.queryShards(ctx, starts, *query, memory)
+	scan := (&listScan{Client: c, query: query, memory: memory, fanout: 1}).toOrderedScan()
+	var listing core.Listing
+	for keys := (keyRange{shard.Key(start), shard.Key(findPrefixEnd(request.Prefix))}); keys.start < keys.end && query.Limit > 0; {
+		page, err := scan.readPage(ctx, c, keys)
 		if err != nil {
 			return core.Listing{}, err
 		}
-		itemCount := 0
-		for _, page := range pages {
-			memory.addResponse(&page)
-			listing.Files = append(listing.Files, page.Files...)
-			listing.Prefixes = append(listing.Prefixes, page.Prefixes...)
-			itemCount += len(page.Files) + len(page.Prefixes)
-			start = page.Resume
+		for _, item := range page.items[:min(len(page.items), query.Limit)] {
+			if item.file != nil {
+				listing.Files = append(listing.Files, *item.file)
+				memory.addFile(item.file)
+			} else {
+				listing.Prefixes = append(listing.Prefixes, item.path)
+				memory.addFile(&core.File{Path: item.path})
+			}
+			page.next, query.Limit = max(page.next, item.findEnd()), query.Limit-1
 		}
-		query.Limit -= itemCount
-		if start == "" && query.Limit > 0 {
-			return listing, nil
-		}
-		isSparse := len(pages) == len(starts) && itemCount*listFanoutFactor < query.Limit
-		if isSparse && c.isShardStart(start) {
-			fanout = min(fanout*listFanoutFactor, maxListFanout)
-		} else {
-			fanout = 1
-		}
+		keys.start = page.next
 	}
-	truncateListing(&listing, limit)
+	if query.Limit == 0 {
+		truncateListing(&listing, limit)
+	}
 	return listing, nil
+}
+
+// listItem is a file, or with a nil file a group of paths.
+type listItem struct {
+	path core.Path
+	file *core.File
+}
+
+// findEnd returns the first key after the item.
+func (i listItem) findEnd() shard.Key {
+	if i.file == nil {
+		return shard.Key(findPrefixEnd(i.path))
+	}
+	return shard.Key(i.path + "\x01")
+}
+
+// listScan queries the shards for one page of a listing.
+type listScan struct {
+	Client
+	// query.Limit is the number of items that the page still lacks.
+	query  *listRequest
+	memory *pageMemory
+	// fanout is the number of ordered shards that the next round queries.
+	fanout int
+}
+
+func (s *listScan) toOrderedScan() orderedScan[listItem] {
+	return orderedScan[listItem]{
+		getPosition: func(item listItem) shard.Key { return shard.Key(item.path) },
+		queryPage: func(ctx context.Context, stripe core.Path, start shard.Key) (orderedPage[listItem], error) {
+			if stripe == "" {
+				return s.queryOrderedShards(ctx, start)
+			}
+			query := s.buildStripeQuery(stripe)
+			response, err := s.queryShard(ctx, shard.Key(stripe)+start, query)
+			return convertResponses(&query, response), err
+		},
+		prepareStripes: func(ctx context.Context) error {
+			return s.memory.reserveQueries(ctx, new(s.buildStripeQuery("")), core.StripeCount)
+		},
+	}
+}
+
+// buildStripeQuery asks for somewhat more than a stripe's share of the items. Each stripe may have every group.
+func (s *listScan) buildStripeQuery(stripe core.Path) listRequest {
+	query := *s.query
+	query.Prefix, query.MaxSize = stripe+query.Prefix, maxListResponseSize/core.StripeCount
+	if query.Delimiter == "" {
+		query.Limit = min(query.Limit, query.Limit/core.StripeCount*3/2+stripeLimitMargin)
+	}
+	return query
+}
+
+func (s *listScan) queryOrderedShards(ctx context.Context, start shard.Key) (orderedPage[listItem], error) {
+	starts := s.listShardStarts(keyRange{start, shard.Key(findPrefixEnd(s.query.Prefix))}, s.fanout)
+	responses, err := s.queryShards(ctx, starts, *s.query, s.memory)
+	if err != nil {
+		return orderedPage[listItem]{}, err
+	}
+	page := convertResponses(s.query, responses...)
+	isSparse := len(responses) == len(starts) && len(page.items)*(listFanoutFactor+1) < s.query.Limit
+	if isSparse && s.isShardStart(core.Path(page.next)) {
+		s.fanout = min(s.fanout*listFanoutFactor, maxListFanout)
+	} else {
+		s.fanout = 1
+	}
+	return page, nil
+}
+
+// convertResponses joins consecutive responses to query, and removes their stripe.
+func convertResponses(query *listRequest, responses ...listResponse) (page orderedPage[listItem]) {
+	for _, response := range responses {
+		for index := range response.Files {
+			file := &response.Files[index]
+			file.Path = file.Path.TrimStripe()
+			page.items = append(page.items, listItem{file.Path, file})
+		}
+		for _, prefix := range response.Prefixes {
+			page.items = append(page.items, listItem{path: prefix.TrimStripe()})
+		}
+		page.next = trimStripe(query.Prefix.GetStripe(), cmp.Or(shard.Key(response.Resume), maxKey))
+	}
+	slices.SortFunc(page.items, func(a, b listItem) int { return cmp.Compare(a.path, b.path) })
+	if len(page.items) >= query.Limit { // A response that ends at the limit has no exact Resume.
+		page.next = page.items[len(page.items)-1].findEnd()
+	}
+	return page
 }
 
 func (c Client) isShardStart(path core.Path) bool {
@@ -212,10 +297,10 @@ func (r *listRequest) findGroup(path core.Path) (core.Path, bool) {
 }
 
 // findPrefixEnd returns the lowest key above all paths with prefix. The empty prefix ends before
-// the hidden paths.
+// the stripes and the hidden paths.
 func findPrefixEnd(prefix core.Path) core.Path {
 	if prefix == "" {
-		return core.HiddenPrefix
+		return core.StripesPrefix
 	}
 	for index, value := range slices.Backward([]byte(prefix)) {
 		if value != 0xff {

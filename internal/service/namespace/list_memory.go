@@ -29,15 +29,6 @@ func (m *pageMemory) reserveQueries(ctx context.Context, query *listRequest, que
 	return m.resize(ctx, m.usedBytes+queryCostFactor*int64(queryCount*responseSize+(queryCount-1)*maxRowSize))
 }
 
-func (m *pageMemory) addResponse(response *listResponse) {
-	for _, prefix := range response.Prefixes {
-		m.addFile(&core.File{Path: prefix})
-	}
-	for _, file := range response.Files {
-		m.addFile(&file)
-	}
-}
-
 func (m *pageMemory) addFile(file *core.File) {
 	m.usedBytes += int64(itemCost+pathCostFactor*len(file.Path)) + file.Attributes.EstimateMemory()
 }

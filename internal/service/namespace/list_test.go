@@ -32,6 +32,23 @@ func listModel(paths []core.Path, request core.ListRequest) (items []core.Path) 
 	return slices.Compact(items)
 }
 
+// requirePages follows the pages of request to their end.
+func requirePages(t *testing.T, client namespace.Client, request core.ListRequest, expected []core.Path) {
+	for ; ; expected = expected[request.Limit:] {
+		page, err := client.List(t.Context(), request)
+		require.NoError(t, err)
+		items := page.Prefixes
+		for _, file := range page.Files {
+			items = append(items, file.Path)
+		}
+		require.ElementsMatch(t, expected[:min(len(expected), request.Limit)], items, "%#v", request)
+		require.Equal(t, len(expected) > request.Limit, page.Next != "", "%#v", request)
+		if request.After = page.Next; page.Next == "" {
+			break
+		}
+	}
+}
+
 func TestListMatchesModelAcrossShards(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Balance.SplitRows = 30 })
@@ -62,19 +79,7 @@ func TestListMatchesModelAcrossShards(t *testing.T) {
 				Prefix: generatePath(random.IntN(2)), After: generatePath(random.IntN(4)),
 				Delimiter: []string{"", "/", "a/"}[random.IntN(3)], Limit: 1 + random.IntN(40),
 			}
-			for expected := listModel(paths, request); ; expected = expected[request.Limit:] {
-				page, err := client.List(t.Context(), request)
-				require.NoError(t, err)
-				items := page.Prefixes
-				for _, file := range page.Files {
-					items = append(items, file.Path)
-				}
-				require.ElementsMatch(t, expected[:min(len(expected), request.Limit)], items, "%#v", request)
-				require.Equal(t, len(expected) > request.Limit, page.Next != "", "%#v", request)
-				if request.After = page.Next; page.Next == "" {
-					break
-				}
-			}
+			requirePages(t, client, request, listModel(paths, request))
 		}
 	})
 }

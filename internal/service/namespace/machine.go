@@ -56,6 +56,9 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	unlinkCommand.Handle(machine, linkWriter{usage}.applyUnlink)
 	unlinkCommand.WaitForOutbox(machine)
 	markTemporaryCommand.Handle(machine, applyMarkTemporary)
+	inheritCommand.Handle(machine, applyInherit)
+	stripePlanQuery.Handle(machine, serveStripePlan)
+	stripeCommand.Handle(machine, applyStripe)
 	raiseFloorCommand.Handle(machine, applyRaiseFloor)
 	reportQuery.Handle(machine, serveReport)
 	watermarkQuery.Handle(machine, collector.serveWatermark)
@@ -102,7 +105,7 @@ func serveStat(_ context.Context, reader *fsm.Reader, key shard.Key, _ *codec.Em
 }
 
 func newResolution(reader *fsm.Reader, key shard.Key, file *core.File) Resolution {
-	if file.Tree != nil {
+	if file.Path = file.Path.TrimStripe(); file.Tree != nil {
 		return Resolution{File: *file, TreeEpoch: reader.LoggedEpoch()}
 	}
 	return Resolution{File: *file, Acquisition: Acquisitions.Get(reader, key, file.Ref)}
@@ -144,4 +147,6 @@ func measureLink(file *core.File) shard.Counters {
 	return counters
 }
 
-func newNotFoundError(key shard.Key) error { return fmt.Errorf("%w: path %q", core.ErrNotFound, key) }
+func newNotFoundError(key shard.Key) error {
+	return fmt.Errorf("%w: path %q", core.ErrNotFound, core.Path(key).TrimStripe())
+}

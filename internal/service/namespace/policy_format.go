@@ -25,13 +25,13 @@ const (
 var (
 	// protectCommand returns the end of the shard.
 	protectCommand    = fsm.NewCommand[protectionSet, shard.Key](shard.Namespace, 40)
-	recordReadCommand = fsm.NewCommand[codec.Empty, codec.Empty](shard.Namespace, 41)
+	recordReadCommand = fsm.NewCommand[codec.Empty, codec.Empty](shard.Namespace, 41).FollowStripes()
 	retireCommand     = fsm.NewCommand[retireRequest, shard.Key](shard.Namespace, 39)
 
-	purgeCommand     = fsm.NewCommand[core.RefID, codec.Empty](shard.Namespace, 42)
-	findTrashedQuery = fsm.NewQuery[core.RefID, Resolution](shard.Namespace, 43)
+	purgeCommand     = fsm.NewCommand[core.RefID, codec.Empty](shard.Namespace, 42).FollowStripes()
+	findTrashedQuery = fsm.NewQuery[core.RefID, Resolution](shard.Namespace, 43).FollowStripes()
 	listTrashQuery   = fsm.NewQuery[trashRequest, trashResponse](shard.Namespace, 44)
-	resolveRefQuery  = fsm.NewQuery[core.RefID, Resolution](shard.Namespace, 45)
+	resolveRefQuery  = fsm.NewQuery[core.RefID, Resolution](shard.Namespace, 45).FollowStripes()
 
 	totalQuery      = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 46)
 	staleTotalQuery = fsm.NewQuery[usageRequest, usageResponse](shard.Namespace, 47).AllowStale()
@@ -78,6 +78,8 @@ type trashCounter struct {
 type trashRequest struct {
 	FirstRef core.RefID
 	End      shard.Key
+	// PageDivisor, if nonzero, divides the limits of the response. Only the queries of stripes have it.
+	PageDivisor int
 }
 
 type trashResponse struct {

@@ -512,8 +512,8 @@ func (z trashCounter) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *trashRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.FirstRef.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "FirstRef")
@@ -524,6 +524,7 @@ func (z *trashRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "End")
 		return
 	}
+	o = msgp.AppendInt(o, z.PageDivisor)
 	return
 }
 
@@ -552,6 +553,14 @@ func (z *trashRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PageDivisor, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PageDivisor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -566,7 +575,7 @@ func (z *trashRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *trashRequest) Msgsize() (s int) {
-	s = 1 + z.FirstRef.Msgsize() + z.End.Msgsize()
+	s = 1 + z.FirstRef.Msgsize() + z.End.Msgsize() + msgp.IntSize
 	return
 }
 

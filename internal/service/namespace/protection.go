@@ -37,7 +37,7 @@ func (c Client) InstallProtections(ctx context.Context, source PolicySource, pre
 		callBatch:   protectCommand.CallBatch,
 		newRequest:  func(shard.Key) protectionSet { return protections },
 		getShardEnd: func(end shard.Key) shard.Key { return end },
-	}.callRanges(ctx, c.router, listCoveredRanges(prefix))
+	}.callPaths(ctx, c, listCoveredRanges(prefix))
 	return cmp.Or(errs...)
 }
 

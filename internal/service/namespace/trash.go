@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -25,6 +26,21 @@ type TrashCursor struct {
 	Ref  core.RefID
 }
 
+// getPosition returns the position of c in an orderedScan.
+func (c TrashCursor) getPosition() shard.Key {
+	if c.Ref == (core.RefID{}) {
+		return shard.Key(c.Path)
+	}
+	return shard.Key(c.Path) + "\x00" + shard.Key(c.Ref[:])
+}
+
+func parseTrashPosition(position shard.Key) (cursor TrashCursor) {
+	path, ref, _ := strings.Cut(string(position), "\x00")
+	cursor.Path = core.Path(path)
+	copy(cursor.Ref[:], ref)
+	return cursor
+}
+
 // ListTrash returns a page of the trashed links of the files and repositories under prefix, in path order.
 // It holds memory as List does.
 func (c Client) ListTrash(
@@ -35,7 +51,7 @@ func (c Client) ListTrash(
 	if err := memory.resize(ctx, queryCostFactor*maxListResponseSize); err != nil {
 		return nil, cursor, err
 	}
-	files, next, err := c.queryTrashPage(ctx, prefix, cursor)
+	files, next, err := c.queryTrashPage(ctx, prefix, cursor, &memory)
 	if err != nil || len(files) == 0 {
 		return nil, next, err
 	}
@@ -46,22 +62,44 @@ func (c Client) ListTrash(
 }
 
 func (c Client) queryTrashPage(
-	ctx context.Context, prefix core.Path, cursor TrashCursor,
+	ctx context.Context, prefix core.Path, cursor TrashCursor, memory *pageMemory,
 ) ([]TrashedFile, TrashCursor, error) {
+	position := cursor.getPosition()
 	for _, keys := range listCoveredRanges(prefix) {
-		if shard.Key(cursor.Path) < keys.start {
-			cursor = TrashCursor{Path: core.Path(keys.start)}
+		scan := orderedScan[TrashedFile]{
+			getPosition: func(trashed TrashedFile) shard.Key {
+				return TrashCursor{trashed.File.Path, trashed.File.Ref}.getPosition()
+			},
+			queryPage: func(ctx context.Context, stripe core.Path, start shard.Key) (orderedPage[TrashedFile], error) {
+				return c.queryTrash(ctx, stripe, parseTrashPosition(start), keys.end)
+			},
+			prepareStripes: func(ctx context.Context) error {
+				return memory.resize(ctx, queryCostFactor*(maxListResponseSize+core.StripeCount*maxRowSize))
+			},
 		}
-		for shard.Key(cursor.Path) < keys.end {
-			request := &trashRequest{FirstRef: cursor.Ref, End: keys.end}
-			page, err := listTrashQuery.Call(ctx, c.router, fsm.Header{Key: shard.Key(cursor.Path)}, request)
-			cursor = TrashCursor{Path: page.NextPath, Ref: page.NextRef}
-			if err != nil || len(page.Files) > 0 {
-				return page.Files, cursor, err
+		for position = max(position, keys.start); position < keys.end; {
+			page, err := scan.readPage(ctx, c, keyRange{position, keys.end})
+			if position = page.next; err != nil || len(page.items) > 0 {
+				return page.items, parseTrashPosition(position), err
 			}
 		}
 	}
 	return nil, TrashCursor{}, nil
+}
+
+// queryTrash is the orderedScan.queryPage of the trash up to the path end.
+func (c Client) queryTrash(
+	ctx context.Context, stripe core.Path, start TrashCursor, end shard.Key,
+) (orderedPage[TrashedFile], error) {
+	request := &trashRequest{FirstRef: start.Ref, End: shard.Key(stripe) + end}
+	if stripe != "" {
+		request.PageDivisor = core.StripeCount
+	}
+	page, err := listTrashQuery.Call(ctx, c.router, fsm.Header{Key: shard.Key(stripe + start.Path)}, request)
+	for index := range page.Files {
+		page.Files[index].File.Path = page.Files[index].File.Path.TrimStripe()
+	}
+	return orderedPage[TrashedFile]{page.Files, trimStripe(stripe, TrashCursor{page.NextPath, page.NextRef}.getPosition())}, err
 }
 
 // FindTrashed returns the trashed link of path that has ref, or for a zero ref the last one to be trashed.
@@ -177,9 +215,9 @@ func serveListTrash(
 	_ context.Context, reader *fsm.Reader, key shard.Key, request *trashRequest,
 ) (trashResponse, error) {
 	page, responseSize := trashResponse{NextPath: core.Path(min(request.End, getShardEnd(reader)))}, 0
-	first := makeTrashRow(key, request.FirstRef)
+	first, divisor := makeTrashRow(key, request.FirstRef), max(request.PageDivisor, 1)
 	for row, value := range reader.ScanUntil(first, makeTrashRow(request.End, core.RefID{})) {
-		if len(page.Files) == core.MaxListLimit || responseSize >= maxListResponseSize {
+		if len(page.Files) == core.MaxListLimit/divisor || responseSize >= maxListResponseSize/divisor {
 			page.NextPath, page.NextRef = core.Path(row.Key), row.ID
 			break
 		}

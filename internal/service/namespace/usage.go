@@ -79,11 +79,11 @@ func (c Client) queryUsage(
 	return rangeOperation[usageRequest, usageResponse]{
 		callBatch: query.CallBatch,
 		newRequest: func(end shard.Key) usageRequest {
-			request.End = end
+			request.End, request.Prefix = end, core.Path(end).GetStripe()+request.Prefix.TrimStripe()
 			return request
 		},
 		getShardEnd: func(response usageResponse) shard.Key { return response.ShardEnd },
-	}.callRanges(ctx, c.router, ranges)
+	}.callPaths(ctx, c, ranges)
 }
 
 func (u *usageIndexes) serveTotal(

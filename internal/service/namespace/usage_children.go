@@ -17,6 +17,7 @@ type childSet map[core.Path]Child
 
 func (s childSet) addParts(parts ...Child) {
 	for _, part := range parts {
+		part.Path = part.Path.TrimStripe()
 		part.Usage.Add(s[part.Path].Usage)
 		s[part.Path] = part
 	}

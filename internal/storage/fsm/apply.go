@@ -52,8 +52,8 @@ func (t *Transaction) ApplyProposal(data []byte) ([]routing.Result, error) {
 }
 
 func (t *Transaction) applyOperation(command *routing.Operation) routing.Result {
-	switch {
-	case command.Code != CodeForce && !t.state.ServesKey(command.Key):
+	switch isForced := command.Code == CodeForce || command.Code == CodeAdoptStripes; {
+	case !isForced && !t.state.ServesOperation(&t.machine.Handlers[command.Code], command.Key):
 		return routing.Result{IsMisrouted: true}
 	case command.ID != core.CommandID{}:
 		return t.applyOnce(command)

@@ -9,7 +9,7 @@ import (
 // This file declares everything that the package stores or sends.
 
 //msgp:vartuple State datedSum sumReport expiryGap Proposal RawRow PruneRequest outboxAcknowledgement scanRequest
-//msgp:vartuple scanResponse FreezeRequest NeighborRequest
+//msgp:vartuple scanResponse FreezeRequest NeighborRequest Floors adoptRequest
 
 // State is written in the same batch as the rows that it describes.
 type State struct {
@@ -125,4 +125,17 @@ type NeighborRequest struct {
 	Generation uint64
 	Start      shard.Key
 	Right      shard.ID
+}
+
+// Floors is the part of State by which a shard refuses old commands.
+type Floors struct {
+	Floor       core.Epoch
+	ResultFloor uint64
+	ExpiryFloor uint64
+	ExpiryGaps  []expiryGap
+}
+
+// adoptRequest has the striped ranges that the survivors of a forced recovery know of.
+type adoptRequest struct {
+	Ranges []shard.KeyRange
 }

@@ -42,6 +42,8 @@ type Handler struct {
 	RunsOnFollowers bool
 	// AllowsFollowerReads lets the followers of a hot shard answer the query, after a ReadIndex.
 	AllowsFollowerReads bool
+	// FollowsStripes marks an operation for one path, which the shard refuses in its striped ranges.
+	FollowsStripes bool
 	// WaitsForOutbox delays the command while the outbox is full.
 	WaitsForOutbox bool
 	// AllowsSingleVoter exempts the command from replica.isReplicated.
@@ -71,9 +73,12 @@ const (
 	CodeSplit
 	CodeAbsorb
 	CodeForce
+	// CodeStripe belongs to a command of the machine (stripes.go).
+	CodeStripe
+	CodeAdoptStripes
 )
 
-// ChangesDescriptor reports whether command is a split, a merge or a forced recovery.
+// ChangesDescriptor reports whether command is a split, a merge or a forced recovery, or stripes a range.
 func ChangesDescriptor(command *routing.Operation) bool { return command.Code >= CodeSplit }
 
 func (m *Machine) registerHandler(kind shard.Kind, code uint8, added Handler) {
@@ -101,6 +106,7 @@ func (m *Machine) RegisterBuiltins() {
 	NewNeighborCommand(m.Kind).Handle(m, applyNeighbor)
 	// The only survivor of a forced recovery must complete a merge to serve its rows, which also stay as remnants.
 	m.Handlers[CodeAbsorb].AllowsSingleVoter = true
+	NewCommand[adoptRequest, codec.Empty](m.Kind, CodeAdoptStripes).RequireVersion(core.Version5).Handle(m, applyAdoptStripes)
 	newScanQuery(m.Kind).Handle(m, serveScan)
 	NewReadIndexQuery(m.Kind).Handle(m, serveReadIndex)
 	newSumQuery(m.Kind).Handle(m, serveSum)

@@ -65,6 +65,7 @@ type caller[Request, Response any] struct {
 	isStale             bool
 	asksFollower        bool
 	allowsFollowerReads bool
+	followsStripes      bool
 	minVersion          core.ClusterVersion
 }
 
@@ -163,7 +164,7 @@ func (c caller[Request, Response]) EncodeCall(header Header, request *Request) *
 		AlternateExpires: header.AlternateExpires, IsResultQuery: header.IsResultQuery, MayMiss: header.MayMiss,
 		MayBeRetry: header.MayBeRetry,
 		Payload:    codec.Encode(codec.AsMessage(request)),
-	}, AllowsFollowerReads: c.allowsFollowerReads}
+	}, AllowsFollowerReads: c.allowsFollowerReads, FollowsStripes: c.followsStripes}
 }
 
 // Command is a typed write, ordered by the shard's log.
@@ -182,7 +183,7 @@ func (c Command[Request, Response]) Handle(
 	machine *Machine, apply func(*Transaction, shard.Key, *Request) (Response, error),
 ) {
 	machine.registerHandler(c.kind, c.code,
-		Handler{Apply: func(tx *Transaction, key shard.Key, payload []byte) ([]byte, error) {
+		Handler{FollowsStripes: c.followsStripes, Apply: func(tx *Transaction, key shard.Key, payload []byte) ([]byte, error) {
 			return RunHandler(payload, func(request *Request) (Response, error) { return apply(tx, key, request) })
 		}})
 }
@@ -228,6 +229,7 @@ func (q Query[Request, Response]) Handle(
 ) {
 	machine.registerHandler(q.kind, q.code, Handler{
 		IsStale: q.isStale, RunsOnFollowers: q.asksFollower, AllowsFollowerReads: q.allowsFollowerReads,
+		FollowsStripes: q.followsStripes,
 		Query: func(ctx context.Context, reader *Reader, key shard.Key, payload []byte) ([]byte, error) {
 			return RunHandler(payload, func(request *Request) (Response, error) {
 				return query(ctx, reader, key, request)

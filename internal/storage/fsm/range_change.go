@@ -21,6 +21,8 @@ func (t *Transaction) SplitRange(key shard.Key, rightID shard.ID, rightCounters 
 	right.Descriptor.ID, right.Descriptor.Start, right.Counters = rightID, key, rightCounters
 	right.Applied, right.Truncated, right.Descriptor.Origin = InitialPosition, InitialPosition, shard.Position{}
 	left.Descriptor.End, left.Next = key, rightID
+	left.Descriptor.SetStripedRanges(left.Descriptor.StripedRanges)
+	right.Descriptor.SetStripedRanges(right.Descriptor.StripedRanges)
 	left.Counters.Subtract(right.Counters)
 	right.Sum = datedSum{}
 	t.copySetting(key)
@@ -37,9 +39,7 @@ func (t *Transaction) AbsorbRange(merged shard.Descriptor, right *State, rows []
 	right.logEpoch(left.LoggedEpoch)
 	left.logEpoch(right.LoggedEpoch)
 	t.table.ClearCaches(left)
-	left.Floor = max(left.Floor, right.Floor)
-	left.ResultFloor = max(left.ResultFloor, right.ResultFloor)
-	left.mergeExpiryFloor(right)
+	t.RaiseFloors(right.getFloors())
 	coverage.Mark("shards merged")
 	left.Counters.Add(right.Counters)
 	left.Sum.addSum(&right.Sum)

@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o, err = z.Copies[za0001].MarshalMsg(o)
@@ -35,6 +35,14 @@ func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Pending[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Pending", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.StripedRanges)))
+	for za0004 := range z.StripedRanges {
+		o, err = z.StripedRanges[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "StripedRanges", za0004)
 			return
 		}
 	}
@@ -113,6 +121,27 @@ func (z *Inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StripedRanges")
+			return
+		}
+		if cap(z.StripedRanges) >= int(zb0005) {
+			z.StripedRanges = (z.StripedRanges)[:zb0005]
+		} else {
+			z.StripedRanges = make([]shard.KeyRange, zb0005)
+		}
+		for za0004 := range z.StripedRanges {
+			bts, err = z.StripedRanges[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StripedRanges", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -139,14 +168,18 @@ func (z *Inventory) Msgsize() (s int) {
 	for za0003 := range z.Pending {
 		s += z.Pending[za0003].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.StripedRanges {
+		s += z.StripedRanges[za0004].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
 	for za0001 := range z.Ranges {
 		o, err = z.Ranges[za0001].MarshalMsg(o)
@@ -165,6 +198,14 @@ func (z *RecoveryPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendBool(o, z.CreatesShards)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.StripedRanges)))
+	for za0003 := range z.StripedRanges {
+		o, err = z.StripedRanges[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "StripedRanges", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -235,6 +276,27 @@ func (z *RecoveryPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StripedRanges")
+			return
+		}
+		if cap(z.StripedRanges) >= int(zb0004) {
+			z.StripedRanges = (z.StripedRanges)[:zb0004]
+		} else {
+			z.StripedRanges = make([]shard.KeyRange, zb0004)
+		}
+		for za0003 := range z.StripedRanges {
+			bts, err = z.StripedRanges[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StripedRanges", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -257,7 +319,10 @@ func (z *RecoveryPlan) Msgsize() (s int) {
 	for za0002 := range z.Owners {
 		s += z.Owners[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.StripedRanges {
+		s += z.StripedRanges[za0003].Msgsize()
+	}
 	return
 }
 

@@ -68,14 +68,14 @@ func (r *replica) mayPropose(submitted *submission, isReplicated bool) bool {
 	return isReplicated || r.machine.Handlers[submitted.operations[0].Code].AllowsSingleVoter
 }
 
-// proposeRangeChange lets a split pass the queue. A merge follows it, because the filter of the queued commands knew
+// proposeRangeChange lets a split or a striping pass the queue. A merge follows it, because the filter of the queued commands knew
 // nothing of the writes to the keys that the merge adds.
 func (r *replica) proposeRangeChange(submitted *submission) {
 	if !r.mayPropose(submitted, r.isReplicated()) {
 		submitted.done <- false
 		return
 	}
-	if submitted.operations[0].Code != fsm.CodeSplit {
+	if submitted.operations[0].Code == fsm.CodeAbsorb {
 		r.proposeQueuedCommands(math.MaxInt)
 	}
 	r.proposeBatch([]*submission{submitted})

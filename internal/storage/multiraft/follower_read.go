@@ -92,6 +92,7 @@ func (s *Store) serveFollowerRead(ctx context.Context, received *routing.Request
 	}
 	coverage.Mark("follower served a linearizable read")
 	reply.Results, reply.IsHot = r.runQueries(ctx, registered, operations), s.shards.IsHot(received.Kind, round.call.Key)
+	r.attachStripedRanges(reply, operations)
 	if clock := round.call.Clock; clock != nil {
 		reply.LikelyTime, reply.LatestTime = clock.Likely, clock.ReadLatest()
 	}

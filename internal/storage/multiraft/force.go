@@ -37,10 +37,10 @@ func (s *Store) ExecuteRecovery(ctx context.Context, plan *RecoveryPlan) (restar
 		r := s.findReplica(planned.Keys.ID)
 		if planned.forcesShard() && r != nil {
 			force := &forceRequest{MinGeneration: generation, Boundaries: plan.listBoundariesAfter(index)}
-			isRestarted, err = s.forceIfLongest(ctx, r, force)
+			isRestarted, err = s.forceIfLongest(ctx, r, force, plan.StripedRanges)
 		} else if planned.createsShard() && plan.CreatesShards && planned.Node == s.endpoint.Self() {
 			next := append(plan.listBoundariesAfter(index), rangeBoundary{})[0].Shard
-			isRestarted, err = true, s.createShard(ctx, &planned, generation, next)
+			isRestarted, err = true, s.createShard(ctx, &planned, generation, next, plan.StripedRanges)
 		}
 		if isRestarted && err == nil {
 			restartedCount++
@@ -80,7 +80,9 @@ func (p *RecoveryPlan) listBoundariesAfter(index int) (boundaries []rangeBoundar
 }
 
 // forceIfLongest restarts the shard of r with force if it has no quorum and r has its longest log.
-func (s *Store) forceIfLongest(ctx context.Context, r *replica, force *forceRequest) (isRestarted bool, _ error) {
+func (s *Store) forceIfLongest(
+	ctx context.Context, r *replica, force *forceRequest, striped []shard.KeyRange,
+) (isRestarted bool, _ error) {
 	descriptor := r.view.Load().state.Descriptor
 	// A replica that cannot apply its log would never reach the forced entry.
 	if needsSnapshot, _ := callReplica(ctx, r, func() bool { return r.needsSnapshot }); needsSnapshot {
@@ -93,7 +95,7 @@ func (s *Store) forceIfLongest(ctx context.Context, r *replica, force *forceRequ
 		return false, err
 	}
 	force.Survivors = survivors
-	return true, s.forceReplicas(ctx, r, force, collected)
+	return true, s.forceReplicas(ctx, r, force, collected, striped)
 }
 
 // findOwner returns the newest descriptor that covers the first key of local.
@@ -125,7 +127,9 @@ func (s *survey) rankSurvivors() ([]shard.Replica, error) {
 
 // forceReplicas appends a committed entry that makes force.Survivors the only voters, in a term that no
 // leader has used, and restarts r. The other survivors receive it from r once they have elected it.
-func (s *Store) forceReplicas(ctx context.Context, r *replica, force *forceRequest, collected *survey) error {
+func (s *Store) forceReplicas(
+	ctx context.Context, r *replica, force *forceRequest, collected *survey, striped []shard.KeyRange,
+) error {
 	if err := s.lockRanges(ctx); err != nil {
 		return err
 	}
@@ -142,7 +146,8 @@ func (s *Store) forceReplicas(ctx context.Context, r *replica, force *forceReque
 	forced := fsm.EncodeProposal(routing.Operation{Code: fsm.CodeForce, Payload: codec.Encode(force)}, version)
 	tx := fsm.NewStoreWrite(s.config.DB)
 	appendCommitted(tx, r.id, shard.Position{Term: term + generationGap, Index: r.last.Index},
-		append(r.machine.ListRecoveryProposals(&r.state, version), forced))
+		slices.Concat(r.machine.ListRecoveryProposals(&r.state, version), fsm.ListAdoptionProposals(r.machine.Kind, striped),
+			[][]byte{forced}))
 	if err := tx.Commit(pebble.Sync); err != nil {
 		return s.stopOnError(err)
 	}
@@ -184,6 +189,7 @@ func (a *application) trimRange(boundaries []rangeBoundary) error {
 		a.replica.state.Counters.Subtract(a.replica.machine.MeasureRows(&a.Reader, kept.End))
 	}
 	a.Descriptor().End, a.replica.state.Next = kept.End, boundaries[index].Shard
+	a.Descriptor().SetStripedRanges(kept.StripedRanges)
 	return nil
 }
 

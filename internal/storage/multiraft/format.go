@@ -159,6 +159,8 @@ type Inventory struct {
 	Owners []shard.Descriptor
 	// Pending holds the descriptors that the replicas will have if the membership changes in their logs commit.
 	Pending []shard.Descriptor
+	// StripedRanges has all that the node knows of.
+	StripedRanges []shard.KeyRange
 }
 
 // rangeAction is what a forced recovery does with a key range.
@@ -191,4 +193,6 @@ type RecoveryPlan struct {
 	// Generation exceeds that of every known descriptor.
 	Generation    uint64
 	CreatesShards bool
+	// StripedRanges has all that any survivor knows of. Their files are in other shards, which may have lost nothing.
+	StripedRanges []shard.KeyRange
 }

@@ -139,6 +139,7 @@ func (a *application) applyAbsorb(absorb *absorbRequest) (shard.Descriptor, erro
 	}
 	merged := left.Descriptor
 	merged.End = right.Descriptor.End
+	merged.SetStripedRanges(slices.Concat(merged.StripedRanges, right.Descriptor.StripedRanges))
 	merged.Generation = max(merged.Generation, right.Descriptor.Generation) + generationGap
 	overlapping := r.store.listOverlapping(&merged)
 	if slices.ContainsFunc(overlapping, func(other *replica) bool {

@@ -21,7 +21,7 @@ const forcedGenerationGap = generationGap << 8
 // TakeInventory describes the local replicas and remnants.
 func (s *Store) TakeInventory(ctx context.Context) (Inventory, error) {
 	// A replica does not answer while it waits for the range lock, so the ends of the logs are read first.
-	var taken Inventory
+	taken := Inventory{StripedRanges: s.shards.ListStripedRanges("", "")}
 	logEnds := map[*replica]shard.Position{}
 	for _, r := range s.listReplicas() {
 		pending, _ := callReplica(ctx, r, r.listPendingDescriptors)
@@ -79,6 +79,7 @@ func (s *Store) AssessRanges(inventories map[core.NodeID]Inventory, members, los
 	p := &rangePlanner{shards: s.shards, inventories: inventories, lost: lost, replicasByID: map[shard.ID][]rangeCopy{}}
 	assessment := RangeAssessment{IsComplete: true, Plan: RecoveryPlan{Owners: p.collectCopies()}}
 	plan := &assessment.Plan
+	plan.StripedRanges = listStripedRanges(inventories)
 	for _, machine := range s.config.Machines {
 		plan.Ranges = append(plan.Ranges, p.divideKeys(machine.Kind)...)
 	}
@@ -116,6 +117,17 @@ func (s *Store) AssessRanges(inventories map[core.NodeID]Inventory, members, los
 	// The list of losses only grows, so this also exceeds an earlier recovery that no survivor has heard of.
 	plan.Generation = p.findMaxGeneration() + uint64(len(lost))*forcedGenerationGap
 	return assessment
+}
+
+// listStripedRanges returns the value of RecoveryPlan.StripedRanges.
+func listStripedRanges(inventories map[core.NodeID]Inventory) (ranges []shard.KeyRange) {
+	for _, inventory := range inventories {
+		ranges = append(ranges, inventory.StripedRanges...)
+		for _, held := range inventory.Copies {
+			ranges = append(ranges, held.Descriptor.StripedRanges...)
+		}
+	}
+	return shard.JoinRanges(ranges)
 }
 
 // collectCopies returns the value of RecoveryPlan.Owners.

@@ -13,7 +13,9 @@ import (
 )
 
 // createShard gives the range of planned a new shard whose only voter is local. next is its right neighbor, or zero.
-func (s *Store) createShard(ctx context.Context, planned *plannedRange, generation uint64, next shard.ID) error {
+func (s *Store) createShard(
+	ctx context.Context, planned *plannedRange, generation uint64, next shard.ID, striped []shard.KeyRange,
+) error {
 	if err := s.lockRanges(ctx); err != nil {
 		return err
 	}
@@ -42,7 +44,8 @@ func (s *Store) createShard(ctx context.Context, planned *plannedRange, generati
 	}
 	tx.SaveState(&created)
 	appendCommitted(tx, descriptor.ID, fsm.InitialPosition,
-		slices.Concat(source.Proposals, machine.ListRecoveryProposals(&created, s.endpoint.Versions().GetActive())))
+		slices.Concat(source.Proposals, fsm.ListAdoptionProposals(descriptor.Kind, striped),
+			machine.ListRecoveryProposals(&created, s.endpoint.Versions().GetActive())))
 	if err := tx.Commit(pebble.Sync); err != nil {
 		return s.stopOnError(err)
 	}

@@ -48,6 +48,7 @@ func (s *Store) serveRequest(ctx context.Context, received *routing.Request) (*r
 		r.attachEstimate(reply)
 		latest := r.view.Load()
 		reply.Leader, reply.LeaderTerm = latest.leader, latest.term
+		r.attachStripedRanges(reply, received.Operations)
 	}
 	for index := range received.Operations {
 		if reply.Results != nil && !reply.Results[index].IsMisrouted {
@@ -59,6 +60,14 @@ func (s *Store) serveRequest(ctx context.Context, received *routing.Request) (*r
 		}
 	}
 	return reply, nil
+}
+
+// attachStripedRanges tells the caller of an operation that may cover a range of keys which of those the shard lacks.
+func (r *replica) attachStripedRanges(reply *routing.Response, operations []routing.Operation) {
+	descriptor := &r.view.Load().state.Descriptor
+	if len(descriptor.StripedRanges) > 0 && reply.Results != nil && !r.machine.Handlers[operations[0].Code].FollowsStripes {
+		reply.Descriptors = append(reply.Descriptors, *descriptor)
+	}
 }
 
 // executeOperations returns no results if the replica does not lead, or stops leading first.
@@ -126,7 +135,7 @@ func (r *replica) runQueries(
 	results := make([]routing.Result, len(operations))
 	err := r.readRows(func(reader *fsm.Reader, current *fsm.State) {
 		for index, query := range operations {
-			if !current.ServesKey(query.Key) {
+			if !current.ServesOperation(registered, query.Key) {
 				results[index].IsMisrouted = true
 				continue
 			}

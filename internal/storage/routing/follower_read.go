@@ -106,6 +106,7 @@ func (r *Router) readFromFollower(ctx context.Context, target *route, calls []*C
 		return calls
 	}
 	target.followerReads.recordAnswer(received)
+	r.followRedirect(target, received)
 	r.RecordEstimate(received, start)
 	return recordResults(calls, received, start)
 }

@@ -19,6 +19,8 @@ type Map struct {
 	// segments partition the key space of each kind, in order. After a split that is only half
 	// known, the rest of the old range still leads to the old replicas, which can redirect.
 	segments [shard.KindCount][]segment
+	// hasStripes is set once a descriptor has had a striped range.
+	hasStripes atomic.Bool
 }
 
 // segment extends from start to the start of the next one. Its route is nil if no shard is known.
@@ -63,6 +65,9 @@ func (r *route) rotateLeader(failed core.NodeID) {
 func (m *Map) Update(descriptor shard.Descriptor) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if len(descriptor.StripedRanges) > 0 {
+		m.hasStripes.Store(true)
+	}
 	segments, first := splitSegments(m.segments[descriptor.Kind], descriptor.Start)
 	end := len(segments)
 	if descriptor.End != "" {
@@ -105,9 +110,9 @@ func (m *Map) Lookup(kind shard.Kind, key shard.Key) (shard.Descriptor, bool) {
 	return shard.Descriptor{}, false
 }
 
-// FindID returns the ID of the newest known shard that covers key, or zero.
+// FindID returns the ID of the newest known shard that stores key, or zero.
 func (m *Map) FindID(kind shard.Kind, key shard.Key) shard.ID {
-	if found := m.findRoute(kind, key); found != nil {
+	if found := m.findRoute(kind, m.LocateKey(kind, key)); found != nil {
 		return found.descriptor.ID
 	}
 	return 0

@@ -60,9 +60,11 @@ type Call struct {
 	IsStale   bool
 	// AllowsFollowerReads marks a linearizable query that a follower may answer (follower_read.go).
 	AllowsFollowerReads bool
-	wasSent             bool
-	IsAnswered          bool
-	Result              Result
+	// FollowsStripes marks an operation for one path, whose key the router replaces in a striped range (stripes.go).
+	FollowsStripes bool
+	wasSent        bool
+	IsAnswered     bool
+	Result         Result
 	// Clock accompanies the Result of a namespace shard.
 	Clock *core.ShardClock
 	// unreachable is the node on which the last attempt failed without an answer, or zero.
@@ -99,6 +101,7 @@ func (r *Router) executeUntil(ctx context.Context, deadline time.Time, kind shar
 			failCalls(kind, calls, errors.Join(cause, ctx.Err()))
 			return
 		}
+		r.shards.moveToStripes(kind, calls)
 		target := r.shards.findRoute(kind, calls[0].Operation.Key)
 		switch {
 		case !r.fitsOneRequest(kind, target, calls):

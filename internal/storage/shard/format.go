@@ -4,7 +4,7 @@ import "github.com/wutong-build/dedupvol/internal/core"
 
 // This file declares everything that the package stores or sends.
 
-//msgp:vartuple Replica Descriptor Counters Position
+//msgp:vartuple Replica Descriptor Counters Position KeyRange
 
 // Kind names a key space and the state machine that runs on it.
 type Kind uint8
@@ -51,6 +51,14 @@ type Descriptor struct {
 	// IsConfirmed means that the last change of Replicas kept the number of voters, so that no configuration with
 	// another number can still form a quorum. It is false before version 5.
 	IsConfirmed bool
+	// StripedRanges are the parts of the range whose paths are stored in stripes, in order. They are empty before version 5.
+	StripedRanges []KeyRange
+}
+
+// KeyRange holds the keys from Start up to, but not including, End.
+type KeyRange struct {
+	Start Key
+	End   Key
 }
 
 // Counters summarize a shard's contents. Their sum over all shards of a kind is exact; a split

@@ -59,7 +59,7 @@ func (s *simulation) checkLink(ctx context.Context, n *node.Node, path core.Path
 	if errors.Is(err, core.ErrContentMissing) && isStillLinked(ctx, n, file) {
 		s.reportLoss("a link has no entry: path %s, write %s", path, toValue(file))
 	}
-	refs := maintenance.ListLinkedRefs([]fsm.Record[core.File]{{Row: fsm.Row{Key: shard.Key(path)}, Value: file}})
+	refs := maintenance.ListLinkedRefs([]fsm.Record[core.File]{{Row: fsm.Row{Key: shard.Key(getStoredPath(n, path))}, Value: file}})
 	dangling, _ := maintenance.FindDanglingRefs(ctx, n.Router, refs)
 	if len(dangling) > 0 {
 		s.reportLoss("a link has neither a ref nor a queued acquisition: path %s, write %s", path, toValue(file))

@@ -77,7 +77,7 @@ func hasLostRef(ctx context.Context, n *node.Node, trashed core.File) bool {
 	if trashed.Size == 0 || trashed.Tree != nil || !isAcquired() {
 		return false
 	}
-	ref := index.Ref{Fingerprint: trashed.Fingerprint, ID: trashed.Ref, Path: trashed.Path}
+	ref := index.Ref{Fingerprint: trashed.Fingerprint, ID: trashed.Ref, Path: getStoredPath(n, trashed.Path)}
 	missing, err := index.NewClient(n.Router).FindMissingRefs(ctx, []index.Ref{ref})
 	return err == nil && len(missing) > 0 && isAcquired()
 }

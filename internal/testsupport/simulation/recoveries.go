@@ -139,7 +139,7 @@ func (r *recoveryIncident) listSentinelRows(holders []*instance) (rows []sentine
 		const maxLinkCount = 1000
 		links, _ := namespace.ReadLinks(reader, "", maxLinkCount)
 		for _, link := range links {
-			paths[core.Path(link.Key)] = true
+			paths[core.Path(link.Key).TrimStripe()] = true
 		}
 	}
 	readEntries := func(reader *fsm.Reader) {

@@ -35,6 +35,7 @@ type simulation struct {
 	round
 	upgradeProgress
 	treeWorkload
+	stripeWorkload
 	network   *rpctest.Network
 	instances []*instance
 	rootToken auth.Token
@@ -96,6 +97,7 @@ func Run(seed uint64, logLevel slog.Level) {
 		}
 		s.drawInitialVersion()
 		s.drawTreeWorkload()
+		s.hasStripes = drawBool(0.5)
 		s.createCluster()
 		for _, disturb := range s.rounds {
 			s.runRound(disturb)
@@ -156,6 +158,9 @@ func (s *simulation) runRound(disturb disturbance) {
 	}
 	s.logger.Info("round starts", "victim", s.victim.name)
 	retained := s.startRetentionClient()
+	if s.hasStripes && drawBool(0.5) {
+		s.stripeClientPaths(retained)
+	}
 	s.victim.disk.saveImage()
 	ctx, cancel := context.WithTimeout(context.Background(), s.roundDuration)
 	defer cancel()
@@ -166,6 +171,7 @@ func (s *simulation) runRound(disturb disturbance) {
 	activities.Go(func() { s.runPolicyClient(ctx) })
 	activities.Go(func() { s.runTreeClients(ctx) })
 	activities.Go(func() { retained.runRequests(ctx) })
+	activities.Go(func() { s.runStripeClient(ctx, retained) })
 	activities.Go(func() { s.monitorInvariants(ctx) })
 	activities.Go(func() { s.finalizeDuringRound(ctx) })
 	activities.Go(func() { disturb(s, ctx) })
@@ -175,17 +181,19 @@ func (s *simulation) runRound(disturb disturbance) {
 	s.waitForConvergence()
 	s.completeFinalization()
 	s.readAllPaths()
+	s.waitUntil("each link is where its path leads", func() error { return s.callAnyNode(checkStripes) })
 	s.checkAllTrees()
 	retained.checkDeletes()
 	retained.checkDeletes()
 	if s.mayHaveLostData {
+		s.growingPaths = nil
 		s.replacePaths() // All promises hold again, but the histories of the old paths have gaps.
 	}
 	s.checkHistory()
 }
 
 func (s *simulation) readAllPaths() {
-	for _, path := range s.paths {
+	for _, path := range slices.Concat(s.paths, s.growingPaths) {
 		s.waitUntil("every path is readable", func() error { return s.getFile(path) })
 	}
 }
@@ -193,7 +201,7 @@ func (s *simulation) readAllPaths() {
 func (s *simulation) checkHistory() {
 	operations := slices.DeleteFunc(s.recorder.ListOperations(), func(operation history.Operation) bool {
 		path := core.Path(operation.Path)
-		return !slices.Contains(s.paths, path) && !slices.Contains(s.treePaths, path)
+		return !slices.Contains(s.paths, path) && !slices.Contains(s.treePaths, path) && !slices.Contains(s.growingPaths, path)
 	})
 	if err := history.CheckLinearizability(operations); err != nil {
 		s.reportViolation("%v", err)

@@ -111,7 +111,7 @@ func (s *simulation) checkTree(ctx context.Context, n *node.Node, path core.Path
 			c.reportIfLinked(ctx, "a member of a tree has no entry: %s", contents[position])
 		}
 	}
-	root := index.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: path, IsSubtree: true}
+	root := index.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: getStoredPath(n, path), IsSubtree: true}
 	dangling, err := maintenance.FindDanglingRefs(ctx, n.Router, []index.Ref{root})
 	if len(dangling) > 0 {
 		c.reportIfLinked(ctx, "the link of a tree has neither a ref nor a queued acquisition")
