@@ -9,7 +9,7 @@ import (
 func (n *Node) startBalancer() multiraft.Task {
 	balancer := balance.New(balance.Config{
 		Thresholds: n.config.Balance, Endpoint: n.Endpoint, Mirror: n.Mirror, Control: n.Control,
-		MeasureCPUTime: n.config.MeasureCPUTime,
+		MeasureCPUTime: n.config.MeasureCPUTime, Logger: n.config.Logger,
 	})
 	n.startLoop(balancer.Run)
 	return balancer.RunTask

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/control"
@@ -25,6 +26,8 @@ type loadedCluster struct {
 	*nodetest.Cluster
 	// readCounts is indexed by host.
 	readCounts map[string]*atomic.Int64
+	// isWriting replaces each read by a delete, which costs as much.
+	isWriting bool
 }
 
 const (
@@ -33,9 +36,9 @@ const (
 )
 
 // startLoadedCluster makes a node hot from 125 operations a second, and gives it at least minUtilization.
-func startLoadedCluster(t *testing.T, minUtilization float64) *loadedCluster {
+func startLoadedCluster(t *testing.T, minUtilization float64, options ...nodetest.Option) *loadedCluster {
 	c, start := &loadedCluster{readCounts: map[string]*atomic.Int64{}}, time.Now()
-	c.Cluster = nodetest.Start(t, loadedNodeCount, func(config *node.Config) {
+	c.Cluster = nodetest.Start(t, loadedNodeCount, append(options, func(config *node.Config) {
 		readCount := new(atomic.Int64)
 		c.readCounts[config.Host] = readCount
 		config.Balance.SplitRate = 5 * loadedReadRate
@@ -44,7 +47,7 @@ func startLoadedCluster(t *testing.T, minUtilization float64) *loadedCluster {
 			seconds := max(minUtilization*time.Since(start).Seconds(), float64(readCount.Load())/(2*loadedReadRate))
 			return time.Duration(seconds*float64(time.Second)) * time.Duration(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
 		}
-	})
+	})...)
 	time.Sleep(20 * time.Second) // The leaders spread.
 	return c
 }
@@ -54,9 +57,15 @@ func (c *loadedCluster) readPaths(t *testing.T, duration time.Duration, drawPath
 	first := c.Nodes[0]
 	for start := time.Now(); time.Since(start) < duration; time.Sleep(time.Second / loadedReadRate) {
 		path := drawPath()
-		_, err := first.Volume.Stat(t.Context(), core.Path(path))
+		var err error
+		if c.isWriting {
+			err = first.Volume.Delete(t.Context(), volume.DeleteRequest{Path: core.Path(path)})
+		} else {
+			_, err = first.Volume.Stat(t.Context(), core.Path(path))
+		}
 		require.ErrorIs(t, err, core.ErrNotFound)
-		owner, _ := first.Router.Map().Lookup(shard.Namespace, shard.Key(path))
+		shards := first.Router.Map()
+		owner, _ := shards.Lookup(shard.Namespace, shards.LocateKey(shard.Namespace, shard.Key(path)))
 		if leader, isKnown := first.Mirror.GetMember(first.Mirror.GetDirectoryEntry(shard.Namespace, owner.Start).Leader); isKnown {
 			c.readCounts[leader.Host].Add(1)
 		}
@@ -124,4 +133,23 @@ func TestLoadCausesNoSplitWithoutGain(t *testing.T) {
 			require.Equal(t, before[0].Term, after[0].Term, name)
 		})
 	}
+}
+
+func TestWritesToIncreasingNamesAreStripedOverSeveralLeaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startLoadedCluster(t, 0, func(config *node.Config) { config.Balance.LargeClusterHosts = loadedNodeCount })
+		cluster.isWriting = true
+		drawPath := func() string { return fmt.Sprintf("ci/a/%d/out.tar", time.Now().UnixMilli()) }
+		entries := cluster.readPaths(t, 12*time.Second, drawPath)
+		require.Len(t, entries[0].Descriptor.StripedRanges, 1)
+		require.EqualValues(t, "ci/a/:", entries[0].Descriptor.StripedRanges[0].End)
+
+		for _, count := range cluster.readCounts {
+			count.Store(0)
+		}
+		cluster.readPaths(t, time.Second, drawPath)
+		for host, count := range cluster.readCounts {
+			require.Less(t, count.Load(), int64(loadedReadRate*3/4), host)
+		}
+	})
 }

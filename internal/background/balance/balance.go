@@ -9,6 +9,7 @@ package balance
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -50,6 +51,7 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	Mirror   *control.Mirror
 	Control  *control.Service
+	Logger   *slog.Logger
 	// MeasureCPUTime, if not nil, returns the total of the process.
 	MeasureCPUTime func() time.Duration
 }

@@ -34,7 +34,9 @@ type directive struct {
 	// end is that of the range which was measured.
 	end       shard.Key
 	isBusy    bool
-	splitKey  shard.Key
+	splitKeys []shard.Key
+	// growing, if nonzero, holds the paths to stripe.
+	growing   shard.KeyRange
 	successor core.NodeID
 }
 
@@ -163,7 +165,8 @@ func (b *Balancer) sampleShard(tracked *trackedShard) (sample multiraft.LoadSamp
 		return sample
 	}
 	sample = tracked.leader.TakeLoadSample()
-	rate, hasSameRange := float64(sample.OperationCount)/elapsed.Seconds(), descriptor.End == tracked.descriptor.End
+	rate := float64(sample.OperationCount) / elapsed.Seconds()
+	hasSameRange := descriptor.End == tracked.descriptor.End && slices.Equal(descriptor.StripedRanges, tracked.descriptor.StripedRanges)
 	if !hasSameRange { // A split begins with a window, so most of this one is from after it.
 		tracked.rates, tracked.keys = nil, keySamples{}
 		sample.Keys = slices.DeleteFunc(sample.Keys, func(key shard.Key) bool { return !descriptor.Contains(key) })
@@ -242,8 +245,7 @@ func (b *Balancer) fetchLoad(ctx context.Context, node core.NodeID) (*nodeLoad, 
 }
 
 // directTasks adds the splits of the shards above their split rate to planned, and sends both to the tasks. Once the
-// cluster has as many busy shards of a kind as hosts, a split would only make the batches of each node smaller. If a
-// planned split is impossible and most of the load is reads, the followers serve those.
+// cluster has as many busy shards of a kind as hosts, a split would only make the batches of each node smaller.
 func (b *Balancer) directTasks(shards []*trackedShard, planned relief) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -251,26 +253,40 @@ func (b *Balancer) directTasks(shards []*trackedShard, planned relief) {
 	for index, tracked := range shards {
 		summary, kind, rate := b.getSummary(), tracked.descriptor.Kind, tracked.getRate()
 		splitRate := b.config.computeSplitRate(summary.shardCounts[kind], summary.hostCount)
-		sent := directive{isBusy: isBusyRate(rate, splitRate), successor: planned.successors[index]}
+		sent := directive{end: tracked.descriptor.End, isBusy: isBusyRate(rate, splitRate), successor: planned.successors[index]}
 		needsSplit := rate >= splitRate || planned.splits[index] && rate >= minSplitRateFraction*b.config.SplitRate
-		if needsSplit && sent.successor == 0 && summary.busyCounts[kind] < summary.hostCount {
-			sent.splitKey = tracked.keys.chooseSplitKey(&tracked.descriptor, minPartRateFraction*b.config.SplitRate/rate)
+		hasSpareHosts := summary.busyCounts[kind] < summary.hostCount
+		if needsSplit && sent.successor == 0 && hasSpareHosts {
+			sent.splitKeys = tracked.keys.chooseSplitKeys(&tracked.descriptor, minPartRateFraction*b.config.SplitRate/rate,
+				computePartCount(rate, splitRate, summary.shardCounts[kind], summary.hostCount))
 		}
-		if planned.splits[index] && sent.splitKey == "" && tracked.hotReadRate == 0 &&
-			tracked.readRate >= max(rate/2, minSplitRateFraction*b.config.SplitRate) {
-			tracked.setHotReadRate(min(tracked.readRate, rate))
+		if planned.splits[index] && len(sent.splitKeys) == 0 {
+			mayStripe := kind == shard.Namespace && hasSpareHosts && summary.hostCount >= b.config.LargeClusterHosts
+			sent.growing = b.relieveIndivisibleShard(tracked, mayStripe)
 		}
-		if sent.splitKey != "" && isBusyRate(rate/2, splitRate) {
-			b.busyStarts[shardStart{kind, sent.splitKey}] = true
+		for _, key := range sent.splitKeys {
+			b.busyStarts[shardStart{kind, key}] = isBusyRate(rate/float64(len(sent.splitKeys)+1), splitRate)
 		}
 		if published := summary.entries[tracked.descriptor.ID]; published != nil && published.IsBusy {
 			sent.isBusy = false
 		}
-		if sent != (directive{}) {
-			sent.end = tracked.descriptor.End
+		if sent.isBusy || sent.successor != 0 || len(sent.splitKeys) > 0 || sent.growing.End != "" {
 			tracked.sendDirective(sent)
 		}
 	}
+}
+
+// relieveIndivisibleShard lets the followers serve a shard of a hot node if most of its load is reads. If that is not so, or
+// was not enough, it returns the paths to stripe, or the zero value.
+func (b *Balancer) relieveIndivisibleShard(tracked *trackedShard, mayStripe bool) (growing shard.KeyRange) {
+	rate, minRate := tracked.getRate(), minSplitRateFraction*b.config.SplitRate
+	switch {
+	case tracked.hotReadRate == 0 && tracked.readRate >= max(rate/2, minRate):
+		tracked.setHotReadRate(min(tracked.readRate, rate))
+	case mayStripe && rate-tracked.readRate >= minRate:
+		growing, _ = tracked.keys.findGrowingRange()
+	}
+	return growing
 }
 
 // mayHandOver reports whether a handover of the shard of leader, which evens out the counts of leaders, leaves the rates

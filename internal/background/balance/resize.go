@@ -21,6 +21,11 @@ const (
 	// quietRateFraction, so no part merges back while its load lasts.
 	minPartRateFraction = 1.0 / 64
 	quietRateFraction   = minPartRateFraction / 2
+	// hostsPerBusyShard is the number of hosts for each shard of a kind down to which a cluster splits eagerly. All replicas
+	// apply each command, so further shards would add calls, and no processor.
+	hostsPerBusyShard = 4
+	// maxPartCount bounds the parts of one split by load.
+	maxPartCount = 8
 )
 
 // ListInitialSplitKeys returns the shard boundaries of a new cluster. Merges keep them.
@@ -110,13 +115,19 @@ func (p *resizePlanner) correctRowCount(estimate int64, hasMoreRows func(limit i
 	return estimate
 }
 
-// computeSplitRate lowers the rate while a large cluster has fewer shards than hosts. A slow host
-// saturates below SplitRate, and would otherwise limit a cluster in which most hosts lead nothing.
+// computeSplitRate lowers the rate while a large cluster has few shards for its hosts. A slow host
+// saturates below SplitRate, and would otherwise limit a cluster in which most hosts have no replica.
 func (t *Thresholds) computeSplitRate(shardCount, hostCount int) float64 {
-	if hostCount < t.LargeClusterHosts || hostCount <= shardCount {
+	if hostCount < t.LargeClusterHosts || hostCount <= hostsPerBusyShard*shardCount {
 		return t.SplitRate
 	}
-	return t.SplitRate * max(float64(shardCount)/float64(hostCount), minSplitRateFraction)
+	return t.SplitRate * max(float64(hostsPerBusyShard*shardCount)/float64(hostCount), minSplitRateFraction)
+}
+
+// computePartCount returns the number of parts of a split by load. While the cluster has idle hosts for them, several
+// parts move at once, where successive halves would move the same rows again and again.
+func computePartCount(rate, splitRate float64, shardCount, hostCount int) int {
+	return max(min(int(rate/splitRate), hostCount/(hostsPerBusyShard*max(shardCount, 1)), maxPartCount), 2)
 }
 
 // isValidBoundary rejects the routing keys of scans, which need not be keys of rows.

@@ -39,7 +39,7 @@ func TestPlanResize(t *testing.T) {
 func TestLargeClusterWithFewShardsSplitsAtLowerRate(t *testing.T) {
 	thresholds := Thresholds{SplitRate: 1600, LargeClusterHosts: 12}
 	for _, test := range []struct{ shardCount, hostCount, expectedRate int }{
-		{1, 8, 1600}, {1, 64, 100}, {16, 64, 400}, {500, 64, 1600},
+		{1, 8, 1600}, {1, 400, 100}, {4, 64, 400}, {16, 64, 1600}, {500, 64, 1600},
 	} {
 		require.EqualValues(t, test.expectedRate, thresholds.computeSplitRate(test.shardCount, test.hostCount), test)
 	}
@@ -74,5 +74,13 @@ func TestInexactRowCounterIsCorrected(t *testing.T) {
 		}
 		require.Equal(t, test.expected, actual, name)
 		require.Equal(t, test.expectsScan, hasScanned, name)
+	}
+}
+
+func TestSplitHasMorePartsWhileHostsAreIdle(t *testing.T) {
+	for _, test := range []struct{ rate, shardCount, hostCount, expected int }{
+		{10_000, 1, 400, maxPartCount}, {300, 1, 400, 3}, {10_000, 20, 400, 5}, {10_000, 100, 400, 2}, {10_000, 1, 8, 2},
+	} {
+		require.Equal(t, test.expected, computePartCount(float64(test.rate), 100, test.shardCount, test.hostCount), test)
 	}
 }

@@ -4,12 +4,15 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 const (
 	// minSampleSize is the number of keys at which a sample is complete.
 	minSampleSize = 48
+	// minPartSampleSize is the number of keys that a part of a sample needs to be divided again.
+	minPartSampleSize = 16
 	// minPartShare is the lowest share of the requests that a split leaves to each part.
 	minPartShare = 1.0 / 8
 	// minGrowthRun is the number of keys of a sample, all between two neighbors in an equally large earlier one, that
@@ -31,23 +34,43 @@ func (s *keySamples) addKeys(keys []shard.Key) {
 	}
 }
 
-// chooseSplitKey returns a key that has had minShare of the requests on each side in both periods, or the empty key.
-// Of paths, it prefers the boundary between the highest directories, which lasts longest. It never divides a directory
-// with increasing names: all of that load would soon be on the right again.
-func (s *keySamples) chooseSplitKey(descriptor *shard.Descriptor, minShare float64) (best shard.Key) {
+// chooseSplitKeys returns, in order, up to partCount-1 keys, each of which leaves at least minShare of the requests on both
+// sides in both periods. It divides the part with most requests first.
+func (s *keySamples) chooseSplitKeys(descriptor *shard.Descriptor, minShare float64, partCount int) (keys []shard.Key) {
 	if len(s.older) == 0 {
-		return ""
+		return nil
 	}
-	hasPaths := descriptor.Kind == shard.Namespace
 	var growing []string
-	if hasPaths {
+	if descriptor.Kind == shard.Namespace {
 		growing = s.listGrowingDirectories()
 	}
+	for parts := []keySamples{*s}; len(parts) > 0 && len(keys)+1 < partCount; {
+		slices.SortStableFunc(parts, func(a, b keySamples) int { return len(b.newer) - len(a.newer) })
+		part := parts[0]
+		if parts = parts[1:]; min(len(part.older), len(part.newer)) < minPartSampleSize {
+			continue
+		}
+		if key := part.chooseSplitKey(descriptor, minShare*float64(len(s.newer))/float64(len(part.newer)), growing); key != "" {
+			olderCount, _ := slices.BinarySearch(part.older, key)
+			newerCount, _ := slices.BinarySearch(part.newer, key)
+			keys, parts = append(keys, key), append(parts,
+				keySamples{older: part.older[:olderCount], newer: part.newer[:newerCount]},
+				keySamples{older: part.older[olderCount:], newer: part.newer[newerCount:]})
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// chooseSplitKey returns a key that has had minShare of the requests on each side in both periods, or the empty key.
+// Of paths, it prefers the boundary between the highest directories, which lasts longest. It never divides one of the
+// directories in growing: all of that load would soon be on the right again.
+func (s *keySamples) chooseSplitKey(descriptor *shard.Descriptor, minShare float64, growing []string) (best shard.Key) {
 	var bestDepth int
 	var bestShare float64
 	for index := 1; index < len(s.newer); index++ {
 		key, directory := s.newer[index], ""
-		if hasPaths {
+		if descriptor.Kind == shard.Namespace {
 			directory = findCommonDirectory(s.newer[index-1], key)
 			key = truncateToChild(key, directory)
 		}
@@ -59,6 +82,28 @@ func (s *keySamples) chooseSplitKey(descriptor *shard.Descriptor, minShare float
 		}
 	}
 	return best
+}
+
+// findGrowingRange returns the names that will follow the newest one of a growing directory with most of the requests.
+// They have the same text before their first digit, so names without a number, such as "latest", stay outside.
+func (s *keySamples) findGrowingRange() (_ shard.KeyRange, exists bool) {
+	if len(s.older) == 0 {
+		return shard.KeyRange{}, false
+	}
+	for _, directory := range s.listGrowingDirectories() {
+		middle := s.newer[len(s.newer)/2]
+		name, isInside := strings.CutPrefix(string(truncateToChild(middle, findCommonDirectory(middle, shard.Key(directory)))), directory)
+		offset := strings.IndexAny(name, "0123456789")
+		if !isInside || offset < 0 || middle >= shard.Key(core.StripesPrefix) {
+			continue
+		}
+		stem := shard.Key(directory + name[:offset])
+		first, _ := slices.BinarySearch(s.newer, stem+"0")
+		if end, _ := slices.BinarySearch(s.newer, stem+":"); 2*(end-first) > len(s.newer) { // The colon follows the digits.
+			return shard.KeyRange{Start: s.newer[(first+end)/2], End: stem + ":"}, true
+		}
+	}
+	return shard.KeyRange{}, false
 }
 
 // listGrowingDirectories returns the directories at whose end many keys of the newer sample follow one of the older. Such a

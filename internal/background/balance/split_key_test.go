@@ -3,6 +3,7 @@ package balance
 import (
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,14 +68,70 @@ func TestChooseSplitKey(t *testing.T) {
 			random = rand.New(rand.NewPCG(seed, 0))
 			var samples keySamples
 			for period := range 2 {
-				require.Empty(t, samples.chooseSplitKey(&descriptor, 0), name)
+				require.Empty(t, samples.chooseSplitKeys(&descriptor, 0, 2), name)
 				keys := make([]shard.Key, 512)
 				for index := range keys {
 					keys[index] = shard.Key(test.drawKey(period))
 				}
 				samples.addKeys(keys)
 			}
-			require.Regexp(t, test.expected, samples.chooseSplitKey(&descriptor, test.minShare), "%s, seed %d", name, seed)
+			keys := samples.chooseSplitKeys(&descriptor, test.minShare, 2)
+			require.Regexp(t, test.expected, append(keys, "")[0], "%s, seed %d", name, seed)
 		}
 	}
+}
+
+// drawSamples returns two periods of keys.
+func drawSamples(drawKey func(random *rand.Rand, period int) string) (samples keySamples) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for period := range 2 {
+		keys := make([]shard.Key, 512)
+		for index := range keys {
+			keys[index] = shard.Key(drawKey(random, period))
+		}
+		samples.addKeys(keys)
+	}
+	return samples
+}
+
+func TestSplitIntoSeveralPartsSeparatesProjectsOnly(t *testing.T) {
+	samples := drawSamples(func(random *rand.Rand, period int) string {
+		return fmt.Sprintf("ci/%c/%d%03d/a", "abcccccd"[random.IntN(8)], period, random.IntN(1000))
+	})
+	descriptor := &shard.Descriptor{Kind: shard.Namespace}
+	require.Equal(t, []shard.Key{"ci/b/", "ci/c/", "ci/d/"}, samples.chooseSplitKeys(descriptor, 0, maxPartCount))
+	require.Equal(t, []shard.Key{"ci/c/"}, samples.chooseSplitKeys(descriptor, 0.2, maxPartCount))
+
+	samples = drawSamples(func(random *rand.Rand, _ int) string { return fmt.Sprintf("%03d", random.IntN(1000)) })
+	keys := samples.chooseSplitKeys(descriptor, 0, maxPartCount)
+	require.Len(t, keys, maxPartCount-1)
+	for index, key := range keys {
+		number, _ := strconv.Atoi(string(key))
+		require.InDelta(t, 1000*(index+1)/maxPartCount, number, 60)
+	}
+}
+
+func TestOnlyIncreasingNumbersAreStriped(t *testing.T) {
+	for format, expectedEnd := range map[string]shard.Key{
+		"ci/a/%d%03d/out.tar":       "ci/a/:",
+		"ci/a/build-%d%03d/out.tar": "ci/a/build-:",
+		"log%d%03d":                 "log:",
+		"ci/a/%[2]d/%[1]d":          "", // The names do not increase.
+		"\xfeaci/a/%d%03d/out.tar":  "",
+		"\xffoci/%d%03d":            "",
+	} {
+		samples := drawSamples(func(random *rand.Rand, period int) string {
+			if random.IntN(10) == 0 {
+				return "ci/a/latest"
+			}
+			return fmt.Sprintf(format, period, random.IntN(1000))
+		})
+		growing, _ := samples.findGrowingRange()
+		require.Equal(t, expectedEnd, growing.End, format)
+	}
+	sortedImport := drawSamples(func(random *rand.Rand, period int) string {
+		return fmt.Sprintf("src/%c%c", 'a'+period, 'a'+random.IntN(26))
+	})
+	_, exists := sortedImport.findGrowingRange()
+	require.False(t, exists)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/core/ring"
 	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -176,7 +177,7 @@ func (t *task) buildPlanInput(ctx context.Context, summary *mirrorSummary) (*pla
 	observed := &planInput{
 		descriptor: descriptor, leader: status.Leader, largeClusterHosts: t.LargeClusterHosts,
 		members: summary.members, rings: summary.rings, destination: t.destination, isCurrent: map[core.NodeID]bool{},
-		mayRebalance: isPublished && !status.IsFrozen, allowsEvenVoters: t.balancer.allowsEvenVoters(),
+		mayRebalance: (isPublished || t.destination != nil) && !status.IsFrozen, allowsEvenVoters: t.balancer.allowsEvenVoters(),
 		isLearnerStuck: descriptor.CountVoters() < len(descriptor.Replicas) &&
 			time.Since(t.changedAt) > t.LearnerTimeout,
 	}
@@ -250,11 +251,12 @@ func (t *task) executeDirective(ctx context.Context, received directive) error {
 	t.resizer.isBusy = t.resizer.isBusy || received.isBusy
 	switch status := t.leader.GetStatus(); {
 	case status.IsFrozen || status.Descriptor.End != received.end:
-	case received.splitKey != "":
+	case t.isRelocating():
+	case len(received.splitKeys) > 0:
 		coverage.Mark("shard split by load")
-		if err := t.leader.Split(ctx, received.splitKey); !errors.Is(err, core.ErrPrecondition) {
-			return err
-		}
+		return t.splitShard(ctx, received.splitKeys)
+	case received.growing.End != "":
+		return t.stripeRange(ctx, received.growing)
 	case received.successor != 0 && time.Now().After(t.backoffEnd):
 		replicas, err := t.leader.ListCurrentReplicas(ctx)
 		if !slices.ContainsFunc(replicas, func(replica shard.Replica) bool { return replica.Node == received.successor }) {
@@ -264,6 +266,36 @@ func (t *task) executeDirective(ctx context.Context, received directive) error {
 		return t.executeAction(ctx, &status.Descriptor, action{operation: transferLeadership, node: received.successor})
 	}
 	return nil
+}
+
+// isRelocating reports whether the leader moves all voters to a group that only it knows. A split or a handover would
+// leave a shard that reverts those moves.
+func (t *task) isRelocating() bool {
+	return t.destination != nil && time.Since(t.changedAt) < maxLagWait
+}
+
+// splitShard takes keys in order, and splits from the right.
+func (t *task) splitShard(ctx context.Context, keys []shard.Key) error {
+	for _, key := range slices.Backward(keys) {
+		if err := t.leader.Split(ctx, key); errors.Is(err, core.ErrPrecondition) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *task) stripeRange(ctx context.Context, keys shard.KeyRange) error {
+	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	striped, err := namespace.NewClient(t.leader.Router()).StripeRange(ctx, keys)
+	if errors.Is(err, core.ErrPrecondition) {
+		return nil
+	} else if err == nil {
+		t.balancer.config.Logger.Info("striped a hot range of paths", "start", striped.Start, "end", striped.End)
+	}
+	return err
 }
 
 // awaitsSplit reports whether a slow leader postpones its handover.
@@ -290,6 +322,9 @@ func (t *task) resizeShard(ctx context.Context) error {
 	}
 	current.rowCount = t.resizer.correctRowCount(current.rowCount, t.leader.HasMoreRows)
 	planned, err := t.retainedRows.adjustResize(t.leader, &t.resizer, &current, t.resizer.planResize(current))
+	if t.isRelocating() {
+		return err
+	}
 	if planned.splitsAtMedian {
 		// The refs of one content can exceed SplitRows. The few keys beside it must not split off and merge back.
 		planned.splitKey, err = t.leader.FindMedianKey(t.resizer.getMergeRows())
