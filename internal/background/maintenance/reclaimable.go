@@ -26,7 +26,7 @@ func (s *Service) measureReclaimableBytes(ctx context.Context, leader *multiraft
 			s.reclaimableBytes.Add(byteCount - reportedBytes)
 			reportedBytes = byteCount
 		}
-		core.Sleep(ctx, max(time.Second, measurementSpacing*time.Since(start)))
+		core.Sleep(ctx, max(time.Second, s.epochs.Interval()/2, measurementSpacing*time.Since(start)))
 		select {
 		case <-changed:
 		case <-ctx.Done():

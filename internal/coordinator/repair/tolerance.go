@@ -15,9 +15,10 @@ import (
 
 const (
 	// Two measurements of a shard are minMeasurementInterval apart, or measurementSpacing times as long as
-	// one takes.
-	minMeasurementInterval = 250 * time.Millisecond
-	measurementSpacing     = 50
+	// one takes. While only the shard changes, and not the members, they are steadyMeasurementFactor times as far apart.
+	minMeasurementInterval  = 250 * time.Millisecond
+	measurementSpacing      = 50
+	steadyMeasurementFactor = 8
 )
 
 // measurement is the redundancy.Health of one index shard, at a time when downNodes did not run.
@@ -88,7 +89,15 @@ func (r *Repairer) watchHealth(ctx context.Context, leader *multiraft.Leader) {
 		if leader.Read(func(reader *fsm.Reader) { measured = measureShard(reader, topology) }) == nil {
 			r.measurements.Store(leader, measured)
 		}
-		core.Sleep(ctx, max(minMeasurementInterval, measurementSpacing*time.Since(start)))
+		interval := max(minMeasurementInterval, measurementSpacing*time.Since(start))
+		core.Sleep(ctx, interval)
+		if len(measured.downNodes) == 0 {
+			select {
+			case <-time.After(core.ComputeTickDelay(min(steadyMeasurementFactor*interval, r.epochs.Interval()))):
+			case <-membersChanged:
+			case <-ctx.Done():
+			}
+		}
 		waitForChange(ctx, membersChanged, shardChanged)
 	}
 }

@@ -26,6 +26,8 @@ type WriteBackTable struct {
 	rows *rowTree
 	// checkpointCount is the number of times that rows was emptied.
 	checkpointCount uint64
+	// watches holds the open channels of WatchTable.
+	watches map[Table]chan struct{}
 
 	// The remaining fields belong to the replica's goroutine.
 
@@ -76,7 +78,34 @@ func (t *WriteBackTable) applyChanges(changes []rowChange) {
 	for _, change := range changes {
 		t.ByteCount += rowOverheadBytes + len(change.key) + len(change.value)
 		t.applyChange(change)
+		if watch := t.watches[Table(change.key[1])]; watch != nil && !change.isDeleted {
+			close(watch)
+			delete(t.watches, Table(change.key[1]))
+		}
 	}
+}
+
+// WatchTable returns a channel that is closed by the next write of a row of table, or by EndWatches.
+func (t *WriteBackTable) WatchTable(table Table) <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.watches == nil {
+		t.watches = map[Table]chan struct{}{}
+	}
+	if t.watches[table] == nil {
+		t.watches[table] = make(chan struct{})
+	}
+	return t.watches[table]
+}
+
+// EndWatches must follow the publication of a new range, which can reveal rows that were written before.
+func (t *WriteBackTable) EndWatches() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, watch := range t.watches {
+		close(watch)
+	}
+	clear(t.watches)
 }
 
 // applyChange descends the tree once in the frequent cases: a row that is not buffered, and the deletion of a new one.

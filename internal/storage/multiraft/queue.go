@@ -39,14 +39,15 @@ type Queue[Item any] struct {
 	FinishPass func()
 }
 
-// Run is a Task. It passes over the due rows at intervals, and sleeps while the table is empty.
+// Run is a Task. It passes over the due rows at intervals, which share the node's ticks. While the table is empty, only
+// a write to it wakes the task.
 func (q Queue[Item]) Run(ctx context.Context, leader *Leader) {
 	interval := min(leader.replica.store.endpoint.Epochs().Interval(), maxQueueInterval)
 	if q.IsHighRate {
 		interval = min(interval, maxQueueInterval/highRateFactor)
 	}
-	for core.Sleep(ctx, interval) {
-		changed := leader.Changed()
+	for core.Sleep(ctx, core.ComputeTickDelay(interval)) {
+		changed := leader.replica.table.WatchTable(q.Table)
 		isEmpty := q.RunPass(ctx, leader)
 		if q.FinishPass != nil {
 			q.FinishPass()

@@ -42,6 +42,43 @@ func TestQueueAddsConcurrencyWhenBehind(t *testing.T) {
 	})
 }
 
+// startQueue runs a task for table on leader, which counts its passes and the rows that they find.
+func (c *testCluster) startQueue(leader *Leader, table fsm.Table) (passCount, rowCount *atomic.Int64) {
+	passCount, rowCount = new(atomic.Int64), new(atomic.Int64)
+	queue := Queue[struct{}]{
+		Table:      table,
+		Decode:     func(*fsm.Reader, fsm.Row, []byte) (row struct{}) { return row },
+		Process:    func(_ context.Context, rows []struct{}) { rowCount.Add(int64(len(rows))) },
+		FinishPass: func() { passCount.Add(1) },
+	}
+	leader.replica.store.group.Go(func() { queue.Run(leader.replica.ctx, leader) })
+	time.Sleep(2 * maxQueueInterval)
+	return passCount, rowCount
+}
+
+func TestEmptyQueueWakesOnlyForItsOwnTable(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		const unusedTable fsm.Table = 47
+		otherPassCount, _ := c.startQueue(c.findLeader(""), unusedTable)
+		_, rowCount := c.startQueue(c.findLeader(""), counterTable)
+		c.incrementCounter("a", 1)
+		time.Sleep(2 * maxQueueInterval)
+		require.EqualValues(c, 1, otherPassCount.Load())
+		require.Positive(c, rowCount.Load())
+	})
+}
+
+func TestEmptyQueueFindsTheRowsOfAMerge(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		require.NoError(c, c.findLeader("").Split(c.Context(), "k"))
+		c.incrementCounter("k", 1)
+		_, rowCount := c.startQueue(c.findLeader(""), counterTable)
+		require.Zero(c, rowCount.Load())
+		require.NoError(c, c.findLeader("k").MergeLeft(c.Context()))
+		c.waitUntil("the queue has found the merged row", func() bool { return rowCount.Load() > 0 })
+	})
+}
+
 // iteratorRecorder keeps the last iterator that it has opened.
 type iteratorRecorder struct {
 	pebble.Reader

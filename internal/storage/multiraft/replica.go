@@ -316,6 +316,7 @@ func (r *replica) publishView() {
 	})
 	if previous == nil || previous.state.Descriptor.Generation != r.state.Descriptor.Generation {
 		r.store.shards.Update(r.state.Descriptor)
+		r.table.EndWatches()
 	}
 	if r.state.IsFrozen && (previous == nil || !previous.state.IsFrozen) {
 		close(r.frozen)
