@@ -48,9 +48,12 @@ func ListBlobItems(infos []blob.Info) []fence.Item {
 	return items
 }
 
+// entryLookup is index.Client.LookupAll or index.Client.LookupAllStale.
+type entryLookup func(context.Context, []core.Fingerprint) []*index.Entry
+
 // resolveBlobs confirms the blobs that an entry lists, and removes those that none can come to list.
-func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
-	inspected, misplaced := s.inspectBlobs(ctx, infos)
+func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info, lookUp entryLookup) error {
+	inspected, misplaced := s.inspectBlobs(ctx, infos, lookUp)
 	var confirmed []blob.Key
 	listed := fence.Select(infos, inspected, fence.Present)
 	if err := errors.Join(s.reportOfflineBlobs(ctx, listed), s.reportLateListings(ctx, listed)); err != nil {
@@ -150,7 +153,9 @@ func (s *Service) resolvePendingBlobs(ctx context.Context, dueEpoch core.Epoch) 
 	}
 	var lastErr error
 	listErr := VisitBlobs(s.config.Blobs.ListPending, func(infos []blob.Info) error {
-		if err := s.resolveBlobs(ctx, slices.DeleteFunc(infos, isDeferred)); err != nil {
+		// An entry of any age may confirm a blob, since the command that unlists it also queues its deletion. A stale miss
+		// is checked again before a removal.
+		if err := s.resolveBlobs(ctx, slices.DeleteFunc(infos, isDeferred), s.index.LookupAllStale); err != nil {
 			lastErr = err
 		}
 		return ctx.Err()

@@ -164,7 +164,7 @@ func (s *Service) isHostShared() bool {
 func (s *Service) inspectAllBlobs(ctx context.Context, waitsForRepairs bool) error {
 	return VisitBlobs(s.config.Blobs.Scan, func(infos []blob.Info) error {
 		for delay := auditPause; core.Sleep(ctx, delay); delay = retryInterval {
-			outcomes, misplaced := s.inspectBlobs(ctx, infos)
+			outcomes, misplaced := s.inspectBlobs(ctx, infos, s.index.LookupAll)
 			hasMisplaced := len(misplaced) > 0
 			if hasMisplaced {
 				s.placement.hasFindings.Store(true)
@@ -181,10 +181,10 @@ func (s *Service) inspectAllBlobs(ctx context.Context, waitsForRepairs bool) err
 // inspectBlobs reports whether an entry lists each of infos now, and requests the repair of those
 // entries that are misplaced. If that request fails, all outcomes are fence.Unknown.
 func (s *Service) inspectBlobs(
-	ctx context.Context, infos []blob.Info,
+	ctx context.Context, infos []blob.Info, lookUp entryLookup,
 ) (outcomes []fence.Outcome, misplaced []core.Fingerprint) {
 	outcomes = make([]fence.Outcome, len(infos))
-	entries := s.index.LookupAll(ctx, listFingerprints(infos))
+	entries := lookUp(ctx, listFingerprints(infos))
 	topology := s.config.Repairer.GetTopology()
 	for position, entry := range entries {
 		key := infos[position].Key

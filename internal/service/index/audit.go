@@ -1,11 +1,13 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -22,6 +24,17 @@ func (c *Client) LookupAll(ctx context.Context, fingerprints []core.Fingerprint)
 		}
 	}
 	return entries
+}
+
+// LookupAllStale is LookupAll that a deposed leader may answer. It needs no witnesses.
+func (c *Client) LookupAllStale(ctx context.Context, fingerprints []core.Fingerprint) []*Entry {
+	claims := batching.Map(fingerprints, func(fingerprint core.Fingerprint) Claim { return Claim{Fingerprint: fingerprint} })
+	return batching.Map(c.RequestClaims(ctx, claims), func(answer ClaimAnswer) *Entry {
+		if answer.Err != nil {
+			return nil
+		}
+		return cmp.Or(answer.Entry, &Entry{})
+	})
 }
 
 // MeasureUnreferencedBytes returns the total size of the leader's entries that have lost their last ref.
