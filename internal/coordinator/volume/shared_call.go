@@ -143,7 +143,11 @@ func (q pathQueue[State]) runCalls(ctx context.Context, calls []*pathCall[State]
 		callsByShard[id] = append(callsByShard[id], call)
 	}
 	for id, shardCalls := range callsByShard {
-		q.queue.Add(id, shardCalls...)
+		if len(callsByShard) == 1 {
+			q.queue.AddOrProcess(id, shardCalls...)
+		} else {
+			q.queue.Add(id, shardCalls...)
+		}
 	}
 	current.running.Wait()
 }

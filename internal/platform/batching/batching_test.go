@@ -68,6 +68,30 @@ func TestItemsWaitOnlyWhileMinRunningItemsRun(t *testing.T) {
 	}, batches)
 }
 
+func TestCallerProcessesItsItemsOnlyWhileTheLaneHasCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		batches, start := make(chan startedBatch, 3), time.Now()
+		queue := &Queue[string, int]{
+			MaxRunningCount: 1, MaxLength: 3, GetStallTimeout: func(string) time.Duration { return time.Hour },
+			Process: func(_ string, items []int) {
+				batches <- startedBatch{time.Since(start), items}
+				time.Sleep(time.Second)
+			},
+		}
+		time.AfterFunc(time.Millisecond, func() {
+			queue.AddOrProcess("a", 2)
+			queue.AddOrProcess("a", 3)
+		})
+		queue.AddOrProcess("a", 1)
+		require.Equal(t, time.Second, time.Since(start), "the caller processes one batch")
+		require.Equal(t, startedBatch{0, []int{1}}, <-batches)
+		require.Equal(t, startedBatch{time.Second, []int{2, 3}}, <-batches)
+		time.Sleep(time.Minute)
+		queue.AddOrProcess("a", 4)
+		require.Empty(t, queue.lanes)
+	})
+}
+
 func TestStalledBatchDelaysItsKeyOnlyOnce(t *testing.T) {
 	batches := runQueue(t, 0, func(add func(string, ...int)) {
 		add("a", 10_000)

@@ -50,7 +50,34 @@ func (q *Queue[Key, Item]) Add(key Key, items ...Item) {
 	q.addItems(key, items)
 }
 
+// AddOrProcess is Add for a caller that would only wait for items. If they can start at once, it passes them to Process
+// on the caller's goroutine, which saves the start of a worker and two wakeups.
+func (q *Queue[Key, Item]) AddOrProcess(key Key, items ...Item) {
+	q.mu.Lock()
+	current := q.getLane(key)
+	if len(current.queued) > 0 || len(items) > q.MaxLength || q.isFull(current) {
+		q.addItems(key, items)
+		q.mu.Unlock()
+		return
+	}
+	current.startBatch(len(items))
+	q.mu.Unlock()
+
+	q.Process(key, items)
+
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	current.endBatch(len(items))
+	q.updateLane(key, current)
+}
+
 func (q *Queue[Key, Item]) addItems(key Key, items []Item) {
+	current := q.getLane(key)
+	current.queued = append(current.queued, items...)
+	q.startWorkers(key, current)
+}
+
+func (q *Queue[Key, Item]) getLane(key Key) *lane[Item] {
 	if q.lanes == nil {
 		q.lanes = map[Key]*lane[Item]{}
 	}
@@ -59,8 +86,7 @@ func (q *Queue[Key, Item]) addItems(key Key, items []Item) {
 		current = &lane[Item]{}
 		q.lanes[key] = current
 	}
-	current.queued = append(current.queued, items...)
-	q.startWorkers(key, current)
+	return current
 }
 
 // isFull reports whether current must not get another worker. It requires mu.
@@ -113,21 +139,35 @@ func (q *Queue[Key, Item]) takeBatch(key Key, current *lane[Item], finishedLengt
 	if finishedLength == 0 {
 		current.idleCount--
 	}
-	current.runningCount--
-	current.runningItemCount -= finishedLength
-	if current.stallTimer != nil {
-		current.stallTimer.Stop()
-		current.stallTimer = nil
-	}
+	current.endBatch(finishedLength)
 	var batch []Item
 	if length := min(len(current.queued), q.MaxLength); length > 0 && !q.isFull(current) {
 		batch = slices.Clip(current.queued[:length])
-		current.queued, current.lastStart = current.queued[length:], time.Now()
-		current.runningCount++
-		current.runningItemCount += length
+		current.queued = current.queued[length:]
+		current.startBatch(length)
 	}
+	q.updateLane(key, current)
+	return batch
+}
+
+// updateLane follows the end of a batch, and removes a lane without work.
+func (q *Queue[Key, Item]) updateLane(key Key, current *lane[Item]) {
 	if q.startWorkers(key, current); current.runningCount == 0 && q.lanes[key] == current {
 		delete(q.lanes, key)
 	}
-	return batch
+}
+
+func (l *lane[Item]) startBatch(length int) {
+	l.runningCount++
+	l.runningItemCount += length
+	l.lastStart = time.Now()
+}
+
+func (l *lane[Item]) endBatch(length int) {
+	l.runningCount--
+	l.runningItemCount -= length
+	if l.stallTimer != nil {
+		l.stallTimer.Stop()
+		l.stallTimer = nil
+	}
 }
