@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"os"
+	"slices"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -32,4 +35,29 @@ const timerSlack = 500 * time.Microsecond
 // Later threads inherit the value. A failure, as in a build with cgo, costs only that CPU time.
 func raiseTimerSlack() {
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
+}
+
+// mapExecutableHuge asks the kernel to map the program's code and constants with huge pages. A node that sleeps between
+// messages otherwise spends several percent of its CPU time on their page tables. The pages belong to the page cache, so
+// the processes of a host share them. A kernel that refuses costs only that time. See journal/request-wakeups.md.
+func mapExecutableHuge() {
+	for _, mapping := range listExecutableMappings() {
+		// The first lets the kernel try again later, as it must for a file that has not reached its disk yet.
+		for _, advice := range []uintptr{unix.MADV_HUGEPAGE, unix.MADV_COLLAPSE} {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, mapping.StartAddr, mapping.EndAddr-mapping.StartAddr, advice)
+		}
+	}
+}
+
+// listExecutableMappings returns the read-only mappings of the program's file, or none after an error.
+func listExecutableMappings() []*procfs.ProcMap {
+	path, pathErr := os.Executable()
+	process, processErr := procfs.Self()
+	if pathErr != nil || processErr != nil {
+		return nil
+	}
+	mappings, _ := process.ProcMaps()
+	return slices.DeleteFunc(mappings, func(mapping *procfs.ProcMap) bool {
+		return mapping.Pathname != path || mapping.Perms.Write
+	})
 }

@@ -3,10 +3,13 @@
 package cli
 
 import (
+	"reflect"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"golang.org/x/sys/unix"
 )
@@ -34,4 +37,16 @@ func TestTimerSlackReachesEarlierAndLaterThreads(t *testing.T) {
 	startThreads()
 	close(raised)
 	finished.Wait()
+}
+
+func TestExecutableMappingsCoverTheCodeAndNoVariable(t *testing.T) {
+	isCovered := func(pointer any) bool {
+		address := reflect.ValueOf(pointer).Pointer()
+		return slices.ContainsFunc(listExecutableMappings(), func(mapping *procfs.ProcMap) bool {
+			return mapping.StartAddr <= address && address < mapping.EndAddr
+		})
+	}
+	assert.True(t, isCovered(mapExecutableHuge))
+	assert.False(t, isCovered(&cacheBytes))
+	assert.False(t, isCovered(t))
 }

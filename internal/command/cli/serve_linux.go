@@ -111,6 +111,7 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 			}
 			growDescriptorTable()
 			raiseTimerSlack()
+			mapExecutableHuge()
 			core.RandomizeTickPhase()
 			cacheBytes.Store(n.Database.CacheBytes + n.Content.CacheBytes)
 			return run(ctx, config)
