@@ -584,8 +584,8 @@ func (z Failure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *File) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendString(o, string(z.Path))
 	o = msgp.AppendBytes(o, (z.Fingerprint)[:])
 	o = msgp.AppendInt64(o, z.Size)
@@ -610,6 +610,14 @@ func (z *File) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Tree.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Tree")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReplicaHint)))
+	for za0004 := range z.ReplicaHint {
+		o, err = z.ReplicaHint[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplicaHint", za0004)
 			return
 		}
 	}
@@ -780,6 +788,27 @@ func (z *File) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplicaHint")
+			return
+		}
+		if cap(z.ReplicaHint) >= int(zb0008) {
+			z.ReplicaHint = (z.ReplicaHint)[:zb0008]
+		} else {
+			z.ReplicaHint = make([]Location, zb0008)
+		}
+		for za0004 := range z.ReplicaHint {
+			bts, err = z.ReplicaHint[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplicaHint", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -794,11 +823,15 @@ func (z *File) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *File) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Path)) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + z.Attributes.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+	s = 3 + msgp.StringPrefixSize + len(string(z.Path)) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + z.Attributes.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	if z.Tree == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Tree.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.ReplicaHint {
+		s += z.ReplicaHint[za0004].Msgsize()
 	}
 	return
 }

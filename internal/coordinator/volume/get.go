@@ -33,7 +33,7 @@ func (v *Volume) Get(ctx context.Context, path core.Path, selectRange RangeSelec
 				return err
 			}
 		}
-		opened, err = v.openContent(ctx, file.Fingerprint, selected)
+		opened, err = v.openFile(ctx, &file, selected)
 		return err
 	})
 	return resolved, opened, err
@@ -120,7 +120,12 @@ func (v *Volume) openContent(ctx context.Context, fingerprint core.Fingerprint, 
 		current, err := v.refreshEntry(ctx, fingerprint)
 		return current.ToContent(fingerprint), err
 	}
-	stored := found.Entry.ToContent(fingerprint)
+	return v.openBlobs(ctx, found.Entry.ToContent(fingerprint), selected, refresh)
+}
+
+func (v *Volume) openBlobs(
+	ctx context.Context, stored core.Content, selected Range, refresh func(context.Context) (core.Content, error),
+) (io.ReadCloser, error) {
 	if selected.AcceptsZstd {
 		return v.config.Content.OpenFrames(ctx, stored, refresh)
 	}

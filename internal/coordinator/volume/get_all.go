@@ -109,6 +109,9 @@ func (v *Volume) yieldWindow(
 
 // fetchSmallFiles completes reads, except those whose content is gone.
 func (v *Volume) fetchSmallFiles(ctx context.Context, reads []*batchRead, acceptsZstd bool) {
+	reads = v.readSmallContents(ctx, reads, batching.Map(reads, func(read *batchRead) core.Content {
+		return v.getHintedContent(&read.File)
+	}), acceptsZstd)
 	fingerprints := batching.Map(reads, func(read *batchRead) core.Fingerprint { return read.File.Fingerprint })
 	contents := make([]core.Content, len(reads))
 	for position, found := range v.findEntries(ctx, fingerprints) {
@@ -117,7 +120,21 @@ func (v *Volume) fetchSmallFiles(ctx context.Context, reads []*batchRead, accept
 			reads[position].Err, reads[position].needsContent = found.Err, false
 		}
 	}
-	var remaining []*batchRead
+	remaining := v.readSmallContents(ctx, reads, contents, acceptsZstd)
+	batching.ProcessAll(remaining, maxConcurrentReads, func(read *batchRead) {
+		body, err := v.openContent(ctx, read.File.Fingerprint, Range{Length: read.File.Size})
+		if err == nil {
+			defer body.Close()
+			err = read.bufferBody(body)
+		}
+		read.Err, read.needsContent = err, errors.Is(err, core.ErrContentMissing)
+	})
+}
+
+// readSmallContents makes one attempt for the content of each of reads, and returns the reads that still need theirs.
+func (v *Volume) readSmallContents(
+	ctx context.Context, reads []*batchRead, contents []core.Content, acceptsZstd bool,
+) (remaining []*batchRead) {
 	for position, block := range v.config.Content.ReadSmall(ctx, contents) {
 		switch read := reads[position]; {
 		case block.Data == nil && read.needsContent:
@@ -128,14 +145,7 @@ func (v *Volume) fetchSmallFiles(ctx context.Context, reads []*batchRead, accept
 			read.Data, read.needsContent = block.Data, false
 		}
 	}
-	batching.ProcessAll(remaining, maxConcurrentReads, func(read *batchRead) {
-		body, err := v.openContent(ctx, read.File.Fingerprint, Range{Length: read.File.Size})
-		if err == nil {
-			defer body.Close()
-			err = read.bufferBody(body)
-		}
-		read.Err, read.needsContent = err, errors.Is(err, core.ErrContentMissing)
-	})
+	return remaining
 }
 
 func (r *batchRead) bufferBody(body io.Reader) error {

@@ -187,3 +187,6 @@ func (t *Topology) fitsZones(code core.Scheme) bool {
 	}
 	return t.zoneHostCounts == nil || fragmentCount >= code.CountBlobs()
 }
+
+// GetMinCodedSize returns the size below which content keeps its replicas in any cluster: that of two fragments.
+func GetMinCodedSize(blockSize int) int64 { return 2 * int64(blockSize/minFragmentsPerBlock) }
