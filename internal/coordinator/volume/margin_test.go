@@ -149,3 +149,15 @@ func TestSmallDuplicateDoesNotWaitForAThirdHost(t *testing.T) {
 		require.Less(c, time.Since(start), rpc.SuspicionDelay)
 	})
 }
+
+func TestBatchOfSmallDuplicatesWithTheMarginReadsNoBlob(t *testing.T) {
+	runWithMargin(t, 4, 16<<10, func(c redundantContent) {
+		links := make([]volume.LinkRequest, 64)
+		for position := range links {
+			links[position] = newLink(core.Path(fmt.Sprint("new/", position)), c.data)
+		}
+		c.requireSaved(c.getVolume(c.coordinator).LinkAll(c.Context(), links))
+		synctest.Wait()
+		require.Zero(c, c.readCount.Load())
+	})
+}

@@ -15,6 +15,9 @@ const (
 	// Content of up to a block divided by eagerHashDivisor, or 128 KiB, is hashed at once. That takes a host less time
 	// than a message, and the first two of three hosts answer sooner than the last one.
 	eagerHashDivisor = 8
+	// maxEagerHashCount is the number of contents above which a round waits for their margin instead. They share their
+	// messages, so the hashing would be a fifth of the CPU time of their saves.
+	maxEagerHashCount = 32
 	// hashDurationPerMiB estimates the cost of a verification, which is how long the margin is worth waiting for.
 	hashDurationPerMiB = 2 * time.Millisecond
 )
@@ -33,7 +36,8 @@ func (r *round) initializeVerification(probe *contentProbe) {
 	probe.isHashing = r.verification.Timeout > 0
 	if probe.isHashing && r.verification.AcceptsMargin {
 		probe.unhashed = slices.Clone(probe.Presence)
-		probe.isHashing = probe.Size <= int64(r.Store.BlockSize()/eagerHashDivisor) || !r.expectsMargin(probe)
+		isEager := probe.Size <= int64(r.Store.BlockSize()/eagerHashDivisor) && len(r.probes) <= maxEagerHashCount
+		probe.isHashing = isEager || !r.expectsMargin(probe)
 	}
 }
 
