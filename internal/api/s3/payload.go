@@ -154,15 +154,15 @@ func (p *payload) addChecksum(algorithm *checksumAlgorithm, text string) error {
 	return nil
 }
 
-// attachMD5Hasher returns a reader of p that writes to hasher, which also verifies any Content-MD5.
-func (p *payload) attachMD5Hasher(hasher digester) io.Reader {
+// attachMD5Hasher makes hasher verify a Content-MD5. Without one it returns hasher, to which the caller then writes.
+func (p *payload) attachMD5Hasher(hasher digester) io.Writer {
 	for index, declared := range p.checksums {
 		if declared.algorithm == md5Algorithm {
 			p.checksums[index].hash = hasher
-			return p
+			return nil
 		}
 	}
-	return io.TeeReader(p, hasher)
+	return hasher
 }
 
 func (p *payload) Read(buffer []byte) (count int, err error) {

@@ -47,8 +47,8 @@ func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
 	hasher := volume.NewMD5Hasher(c.ctx)
 	defer hasher.Release()
 	request := volume.PutRequest{
-		Target: target, Body: body.attachMD5Hasher(hasher), Size: body.size, Fingerprint: body.fingerprint,
-		MaySkipBody: c.maySkipBody(body), GetMD5: hasher.GetMD5,
+		Target: target, Body: body, Size: body.size, Fingerprint: body.fingerprint,
+		MaySkipBody: c.maySkipBody(body), GetMD5: hasher.GetMD5, MD5Writer: body.attachMD5Hasher(hasher),
 	}
 	if request.MaySkipBody { // There is no trailer, and nothing is saved unless the checksums are right.
 		body.storeChecksums(&request.Attributes)

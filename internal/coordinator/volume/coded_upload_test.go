@@ -3,6 +3,7 @@ package volume_test
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -284,5 +285,24 @@ func TestLongBodyWithoutAHashIsCodedUnlessItsPrefixIsKnown(t *testing.T) {
 		data[len(data)-1]++
 		c.putFile(1, "predicted duplicate", data)
 		require.Nil(c, c.lookUpEntry(data).Encoding)
+	})
+}
+
+func TestSpooledDuplicateTakesItsMD5FromTheIndex(t *testing.T) {
+	runCodingCluster(t, func(c testCluster) {
+		data := generateData(100 * codedBlockSize) // in memory and in a file
+		putWithMD5 := func(position int, data []byte) (hashedSize int) {
+			var hashed bytes.Buffer
+			request := newPut("file", data)
+			request.MD5Writer, request.GetMD5 = &hashed, func() core.MD5 { return md5.Sum(hashed.Bytes()) }
+			result, err := c.getVolume(position).Put(c.Context(), request)
+			require.NoError(c, err)
+			require.EqualValues(c, md5.Sum(data), result.File.MD5)
+			return hashed.Len()
+		}
+		require.Equal(c, len(data), putWithMD5(0, data))
+		require.Zero(c, putWithMD5(1, data))
+		c.putFile(2, "without an MD5", data[1:])
+		require.Equal(c, len(data)-1, putWithMD5(3, data[1:]))
 	})
 }

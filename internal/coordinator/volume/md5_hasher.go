@@ -4,11 +4,12 @@ import (
 	"context"
 	"crypto/md5"
 	"hash"
-	"io"
+	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/buffer"
+	"github.com/wutong-build/dedupvol/internal/service/content"
 )
 
 const (
@@ -107,6 +108,24 @@ func (h *MD5Hasher) Release() {
 // AttachMD5Hasher makes the save record the MD5 of Body. The caller releases the result after the save.
 func (r *PutRequest) AttachMD5Hasher(ctx context.Context) *MD5Hasher {
 	hasher := NewMD5Hasher(ctx)
-	r.Body, r.GetMD5 = io.TeeReader(r.Body, hasher), hasher.GetMD5
+	r.MD5Writer, r.GetMD5 = hasher, hasher.GetMD5
 	return hasher
+}
+
+// deferMD5 returns getMD5 for a spooled upload. MD5 takes three times as long as SHA-256, so a duplicate takes it from the
+// index, and new content computes it while it is coded.
+func (v *Volume) deferMD5(ctx context.Context, upload *content.Upload, getMD5 func() core.MD5) (func() core.MD5, error) {
+	stored := v.findEntries(ctx, []core.Fingerprint{upload.Fingerprint()})[0]
+	switch {
+	case stored.Err == nil && !stored.Entry.MD5.IsZero():
+		return func() core.MD5 { return stored.Entry.MD5 }, nil
+	case stored.Err == nil: // here, because the result is called in a step that other saves share
+		return getMD5, upload.CompleteTee()
+	}
+	return sync.OnceValue(func() core.MD5 {
+		if upload.CompleteTee() != nil { // Another save has stored the content meanwhile, so this one needs no spool.
+			return core.MD5{}
+		}
+		return getMD5()
+	}), nil
 }

@@ -87,22 +87,6 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 	return v.saveUpload(ctx, request, upload, handle != nil || request.HeldClaims[upload.Fingerprint()] != "")
 }
 
-// stageBody stages the body of request as the best evidence suggests: a lookup, a marker, or the node's last uploads.
-func (v *Volume) stageBody(ctx context.Context, request *PutRequest) (*content.Upload, error) {
-	stager, body, size := v.config.Content, request.Body, request.Size
-	switch {
-	case request.isDigestFirst() || !request.PrefixHash.IsZero():
-		return stager.StageNew(ctx, body, size)
-	case size >= minMarkedSize:
-		return stager.StageByPrefix(ctx, body, size, func(prefixHash core.Fingerprint) bool {
-			return v.checkMarkerAbsent(ctx, computeMarkerKey(size, prefixHash)) == nil
-		})
-	case v.newUploads.isExpected():
-		return stager.StageDirect(ctx, body, size)
-	}
-	return stager.Stage(ctx, body, size)
-}
-
 // checkDeclaredHash implements safety rule 8: only the computed hash names new bytes.
 func checkDeclaredHash(declared core.Fingerprint, upload *content.Upload) error {
 	if !declared.IsZero() && declared != upload.Fingerprint() {
@@ -120,6 +104,12 @@ func (v *Volume) saveUpload(
 	isSmall := isSmallSize(upload.Size())
 	s := v.newStagedSave(&request.Target, upload, hasClaim)
 	s.getMD5, s.hasMissed = request.GetMD5, isSmall && request.isDigestFirst()
+	if upload.HasIncompleteTee() {
+		var err error
+		if s.getMD5, err = v.deferMD5(ctx, upload, request.GetMD5); err != nil {
+			return SaveResult{}, err
+		}
+	}
 	v.runStagedSaves(ctx, s)
 	if s.err == nil && !isSmall && !request.isDigestFirst() {
 		v.newUploads.recordOutcome(!s.result.Deduplicated)

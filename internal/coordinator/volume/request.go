@@ -86,6 +86,9 @@ type PutRequest struct {
 	// GetMD5, if not nil, returns the MD5 of the bytes that Body has yielded. Put calls it after Body
 	// was read, unless the index has the MD5 already.
 	GetMD5 func() core.MD5
+	// MD5Writer, if not nil, gets the bytes of Body before each call of GetMD5, and must not fail. Unlike a reader that
+	// hashes, it spares most duplicates their MD5.
+	MD5Writer io.Writer
 	// HeldClaims has the claimant of each claim that a Link took for the upload of which Body is a
 	// chunk, at UploadOffset. Put renews them. It keeps them after a failure, since the upload may resume.
 	HeldClaims   map[core.Fingerprint]string

@@ -15,25 +15,34 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-// MaxSpooledBlockCount bounds the page cache of one spool. A longer duplicate is bound by the disks, to
-// which compression sends fewer bytes. See journal/compression-timing.md.
-const MaxSpooledBlockCount = 128
+const (
+	// MaxSpooledBlockCount bounds the page cache of one spool. A longer duplicate is bound by the disks, to
+	// which compression sends fewer bytes. See journal/compression-timing.md.
+	MaxSpooledBlockCount = 128
+	// The spool of a whole body keeps up to maxMemoryBlockCount blocks in optional memory, which is cheaper than the page
+	// cache. It does so only for maxMemoryDelay after its start, so that a slow client holds little.
+	maxMemoryBlockCount = 64
+	maxMemoryDelay      = 500 * time.Millisecond
+)
 
 var errSpoolStalled = fmt.Errorf("%w: the local disk does not respond", core.ErrUnavailable)
 
-// spool holds an upload, or its compressible end, in the local page cache until its hash is known. A duplicate
+// spool holds an upload, or its compressible end, in memory and the local page cache until its hash is known. A duplicate
 // is then not compressed, coded or sent to a second host. It is not safe for concurrent use.
 type spool struct {
 	receiver *receiver
 	file     *blob.Spool // nil before the first append
+	openedAt time.Time
 	blocks   []spooledBlock
 	// operations may outlive their timeouts.
 	operations sync.WaitGroup
 }
 
 type spooledBlock struct {
-	entry blob.SpoolEntry
-	end   blob.Checkpoint
+	// memory is nil for a block that entry locates in the file.
+	memory *buffer.Buffer
+	entry  blob.SpoolEntry
+	end    blob.Checkpoint
 }
 
 // startOperation runs operation in the background, so that a hung disk costs its caller only a timeout.
@@ -73,10 +82,14 @@ func (s *spool) appendBlock(block *buffer.Buffer, hashBlock func() blob.Checkpoi
 	return end, nil
 }
 
-func (s *spool) readBlock(entry blob.SpoolEntry) (*buffer.Buffer, error) {
+// readBlock returns a reference that the caller must release.
+func (s *spool) readBlock(spooled spooledBlock) (*buffer.Buffer, error) {
+	if spooled.memory != nil {
+		return spooled.memory.Retain(), nil
+	}
 	block := buffer.New(s.receiver.Store.BlockSize())
 	waitForResult := s.startOperation(func() (err error) {
-		block.Data, err = s.file.ReadBlock(entry, block.Data)
+		block.Data, err = s.file.ReadBlock(spooled.entry, block.Data)
 		return err
 	})
 	if err := waitForResult(blobrpc.ProgressTimeout); err != nil {
@@ -91,13 +104,18 @@ func (u *Upload) openSpool() {
 	status := local.Peers.GetStatus(local.Self)
 	isTooLong := u.declaredSize > MaxSpooledBlockCount*int64(local.Store.BlockSize())
 	if !isTooLong && status.IsResponsive() && !status.IsFull && local.Group.Enter() {
-		u.spool, u.hasSpooled = &spool{receiver: local}, true
+		u.spool, u.hasSpooled = &spool{receiver: local, openedAt: time.Now()}, true
 	}
 }
 
 // spoolBlock appends block to the spool and releases it. If the spool fails or is full, the upload
 // continues at its destination.
 func (u *Upload) spoolBlock(ctx context.Context, block *buffer.Buffer, hashBlock func() blob.Checkpoint) error {
+	if u.isSampling && len(u.spool.blocks) < maxMemoryBlockCount && time.Since(u.spool.openedAt) < maxMemoryDelay &&
+		u.spoolMemory.TryGrow(buffer.GetCost(len(block.Data))) {
+		u.spool.blocks = append(u.spool.blocks, spooledBlock{memory: block, end: hashBlock()})
+		return nil
+	}
 	defer block.Release()
 	end, err := u.spool.appendBlock(block, hashBlock)
 	if err == nil && len(u.spool.blocks) <= MaxSpooledBlockCount {
@@ -125,7 +143,7 @@ func (u *Upload) flushSpool(ctx context.Context) error {
 			u.waitForAppends(ctx)
 		}
 		u.uploader.Pacers.Bulk.WaitForPermit(ctx)
-		block, err := u.spool.readBlock(spooled.entry)
+		block, err := u.spool.readBlock(spooled)
 		if err != nil {
 			return err
 		}
@@ -143,10 +161,40 @@ func (u *Upload) closeSpool() {
 		return
 	}
 	u.spool = nil
+	for _, spooled := range closed.blocks {
+		spooled.memory.Release()
+	}
+	u.spoolMemory.Release()
 	go func() {
 		defer closed.receiver.Group.Leave()
 		if closed.operations.Wait(); closed.file != nil {
 			closed.receiver.closeUnsealed(closed.file)
 		}
 	}()
+}
+
+func (u *Upload) writeTee(data []byte) {
+	if u.tee != nil {
+		_, _ = u.tee.Write(data) // It never fails.
+	}
+}
+
+// HasIncompleteTee reports whether Body.Tee still lacks spooled bytes.
+func (u *Upload) HasIncompleteTee() bool { return u.tee != nil && u.spool != nil }
+
+// CompleteTee writes those bytes. After an error, the upload must not be used.
+func (u *Upload) CompleteTee() error {
+	if !u.HasIncompleteTee() {
+		return nil
+	}
+	for _, spooled := range u.spool.blocks {
+		block, err := u.spool.readBlock(spooled)
+		if err != nil {
+			return err
+		}
+		u.writeTee(block.Data)
+		block.Release()
+	}
+	u.tee = nil
+	return nil
 }
