@@ -1,0 +1,106 @@
+#!/usr/bin/env bash
+# Measures large saves on one system, through each of its APIs. journal/inline-coding.md has the results.
+#
+#   measure-large-saves.sh SYSTEM CASE...
+#   measure-large-saves.sh bin/dedupvol 'native large-new --size 47MB' 's3 large-duplicate' 'registry 47000000 40'
+#
+# SYSTEM is a dedupvol binary, which runs as NODES (12) nodes, or a name of peers.sh. A CASE is "native" or "s3" and the
+# arguments of `dedupvol bench`, or "registry BYTES COUNT [CLIENTS]", which pushes new layers as Docker does. Each prints MB/s,
+# and for the servers the CPU time and the disk writes. Those omit conversions that start after the saves.
+#
+# BENCH is the load generator's binary, DATA_ROOT a directory on the disk to measure, and BASE_PORT the first port.
+# Requires curl, jq and openssl.
+set -euo pipefail
+
+scripts=$(realpath "$(dirname "$0")")
+readonly system=$1 bench=${BENCH:-$scripts/../bin/dedupvol} base_port=${BASE_PORT:-11400}
+directory=$(mktemp -d "${DATA_ROOT:-$scripts/../bin}/large-saves.XXXXXX")
+server_pids=() urls=()
+
+stop_system() {
+  if [[ -f $system ]]; then
+    kill -KILL "${server_pids[@]}"
+    wait 2>/dev/null
+  else
+    "$scripts/peers.sh" stop "$system" "$directory"
+  fi
+  rm -rf "$directory"
+}
+
+start_dedupvol() {
+  local first_peer=127.0.0.1:$((base_port + 1)) number port url
+  local wait_options=(--silent --fail --noproxy '*' --retry 60 --retry-delay 1 --retry-connrefused --output /dev/null)
+  openssl rand -hex 32 >"$directory/secret"
+  for number in $(seq "${NODES:-12}"); do
+    port=$((base_port + 2 * (number - 1)))
+    "$system" serve --data "$directory/node-$number" --host "node-$number" --secret-file "$directory/secret" \
+      --listen "127.0.0.1:$port" --peer-listen "127.0.0.1:$((port + 1))" --join "$first_peer" &>"$directory/node-$number.log" &
+    server_pids+=("$!") urls+=("http://127.0.0.1:$port")
+  done
+  curl "${wait_options[@]}" "${urls[0]}/-/healthy"
+  DEDUPVOL_TOKEN=$("$system" init --secret-file "$directory/secret" --peer "$first_peer" 2>"$directory/init.log")
+  for url in "${urls[@]}"; do curl "${wait_options[@]}" "$url/-/ready"; done
+  export DEDUPVOL_TOKEN DEDUPVOL_ENDPOINTS="${urls[*]}" AWS_REGION=us-east-1
+  export AWS_ACCESS_KEY_ID=${DEDUPVOL_TOKEN%%.*} AWS_SECRET_ACCESS_KEY=${DEDUPVOL_TOKEN#*.}
+  sleep 5 # for the new voters
+}
+
+start_peer() {
+  local settings
+  settings=$(NODES=4 "$scripts/peers.sh" start "$system" "$directory")
+  set -a
+  eval "${settings/S3_ENDPOINTS=/DEDUPVOL_ENDPOINTS=}"
+  set +a
+}
+
+run_bench() {
+  local options=(--json --keep --heap 0)
+  [[ $1 == native ]] || options+=(--s3)
+  [[ $* == *duplicate* ]] || options+=("${server_pids[@]/#/--server-pids=}")
+  "$bench" bench "${options[@]}" "${@:2}" | jq --raw-output '
+    def round_number: (. * 100 | round) / 100;
+    (.rows | max_by(.count)) as $row | ($row.megabytes_per_second * $row.seconds) as $megabytes
+    | "\($row.megabytes_per_second | round) MB/s, p50 \($row.p50_ms | round) ms" + ((.cost | values |
+      ", \(.server_cpu_seconds * 1000 / $megabytes | round_number) ms/MB, \(.write_bytes / 1e6 / $megabytes | round_number) written") // "")'
+}
+
+# push_layer URL FILE
+push_layer() {
+  local options=(--silent --show-error --fail --noproxy '*' --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" --output /dev/null) location
+  location=$(curl "${options[@]}" --request POST --write-out '%header{location}' "$1/v2/bench/blobs/uploads/")
+  location=$(curl "${options[@]}" --request PATCH --header 'Transfer-Encoding: chunked' --header Expect: --upload-file "$2" \
+    --write-out '%header{location}' "$1$location")
+  curl "${options[@]}" --request PUT --url-query "digest=sha256:${2##*/}" "$1$location"
+}
+
+# Prints the CPU ticks and the written bytes of the servers.
+read_costs() {
+  local paths=("${server_pids[@]/#//proc/}")
+  awk '/^write_bytes/ {bytes += $2} NF > 15 {ticks += $14 + $15} END {printf "%d %.0f\n", ticks, bytes}' \
+    "${paths[@]/%//stat}" "${paths[@]/%//io}"
+}
+
+# push_layers BYTES COUNT [CLIENTS]
+push_layers() {
+  local layers index=0 file before start
+  layers=$(mktemp -d "$directory/layers.XXXXXX")
+  # shellcheck disable=SC2016
+  seq "$2" | xargs -P 16 -I {} sh -c 'head -c "$1" /dev/urandom >"$0"; mv "$0" "${0%/*}/$(openssl dgst -sha256 -r "$0" | cut -c -64)"' \
+    "$layers/{}" "$1"
+  sync -f "$layers"
+  export -f push_layer
+  before=$(read_costs) start=$EPOCHREALTIME
+  for file in "$layers"/*; do echo "${urls[index++ % ${#urls[@]}]} $file"; done |
+    xargs -P "${3:-8}" -L 1 bash -ec 'push_layer "$@"' push
+  echo "$before $(read_costs) $start $EPOCHREALTIME" | awk -v megabytes=$(($1 * $2 / 1000000)) \
+    '{printf "%d MB/s, %.2f ms/MB, %.2f written\n", megabytes / ($6 - $5), ($3 - $1) * 10 / megabytes, ($4 - $2) / 1e6 / megabytes}'
+  rm -r "$layers"
+}
+
+trap stop_system EXIT
+if [[ -f $system ]]; then start_dedupvol; else start_peer; fi
+for arguments in "${@:2}"; do
+  read -ra words <<<"$arguments"
+  printf '%s: ' "$arguments"
+  if [[ ${words[0]} == registry ]]; then push_layers "${words[@]:1}"; else run_bench "${words[@]}"; fi
+done
