@@ -177,7 +177,7 @@ func (n *Node) openServices() (err error) {
 	}
 	n.Volume = volume.New(c.Volume)
 	n.Trees = trees.New(trees.Config{
-		Router: n.Router, Volume: n.Volume, Watermark: n.watermark, Members: n.Mirror, GetGeneration: n.getTreeGeneration,
+		Router: n.Router, Volume: n.Volume, Members: n.Mirror, GetGeneration: n.getTreeGeneration,
 	})
 	n.Repairer = repair.New(repair.Config{
 		Router: n.Router, Content: contents, Members: n.Mirror, Logger: c.Logger, BlockSize: n.Blobs.BlockSize(),

@@ -50,8 +50,8 @@ type checkedNode struct {
 func (k *treeCheck) linkTree(
 	ctx context.Context, target *volume.Target, link volume.TreeLink, findEpoch func() (core.Epoch, error),
 ) (_ volume.SaveResult, err error) {
-	wasRecent := k.config.Watermark.IsRecent(link.Epoch)
-	if err = k.checkTree(ctx, &link); err == nil && wasRecent && !k.config.Watermark.IsRecent(link.Epoch) {
+	wasRecent := k.config.Volume.IsRecent(ctx, link.Epoch)
+	if err = k.checkTree(ctx, &link); err == nil && wasRecent && !k.config.Volume.IsRecent(ctx, link.Epoch) {
 		link.Epoch, err = findEpoch()
 	}
 	if err != nil {

@@ -20,7 +20,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
-	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
@@ -32,10 +31,9 @@ var ErrNotTree = errors.New("names a file, not a directory tree")
 
 // Config holds the dependencies of a Coordinator.
 type Config struct {
-	Router    *routing.Router
-	Volume    *volume.Volume
-	Watermark *watermark.Tracker
-	Members   core.Membership
+	Router  *routing.Router
+	Volume  *volume.Volume
+	Members core.Membership
 	// GetGeneration returns that of a new core.TreeMark, or zero while a forced recovery suspends reclamation.
 	GetGeneration func() uint64
 }
@@ -73,12 +71,16 @@ func (c *Coordinator) getGeneration() (uint64, error) {
 }
 
 // retryFenced calls attempt until it returns something other than core.ErrFenced. attempt gathers its evidence anew.
-func (c *Coordinator) retryFenced(ctx context.Context, attempt func() error) error {
+func (c *Coordinator) retryFenced(ctx context.Context, attempt func(context.Context) error) error {
+	attemptCtx := ctx
 	for attemptCount := range maxAttempts {
 		if attemptCount > 1 { // A floor can be one epoch ahead of all evidence.
 			core.Sleep(ctx, c.epochs.Interval()*time.Duration(attemptCount*(attemptCount-1))/(maxAttempts*maxAttempts))
 		}
-		if err := attempt(); !errors.Is(err, core.ErrFenced) {
+		if attemptCount > 0 {
+			attemptCtx = volume.RequireEpoch(ctx, c.epochs.Now())
+		}
+		if err := attempt(attemptCtx); !errors.Is(err, core.ErrFenced) {
 			return err
 		}
 		coverage.Mark("command of a tree was fenced")

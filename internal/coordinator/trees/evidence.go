@@ -60,7 +60,7 @@ func (c *Coordinator) findRegistered(ctx context.Context, nodes []core.Fingerpri
 				return nil, refuseUnknown(answer.Err)
 			default:
 				found[node] = evidence{epoch: subtree.ReleaseEpoch, mark: subtree.Mark}
-				if !c.config.Watermark.IsRecent(subtree.ReleaseEpoch) {
+				if !c.config.Volume.IsRecent(ctx, subtree.ReleaseEpoch) {
 					outdated = append(outdated, node)
 				}
 			}
@@ -78,7 +78,7 @@ func (c *Coordinator) findLinkEpoch(ctx context.Context, link *core.File) (core.
 		return 0, err
 	}
 	epoch := resolved[0].TreeEpoch
-	if c.config.Watermark.IsRecent(epoch) {
+	if c.config.Volume.IsRecent(ctx, epoch) {
 		return epoch, nil
 	}
 	registered, err := c.findRegistered(ctx, []core.Fingerprint{link.Fingerprint})

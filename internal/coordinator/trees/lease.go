@@ -53,7 +53,7 @@ func (c *Coordinator) OpenLease(ctx context.Context, request LeaseRequest) (leas
 	if err := c.config.Volume.CheckQuota(ctx, request.Path, request.TotalSize); err != nil {
 		return nil, err
 	}
-	err := c.retryFenced(ctx, func() (err error) {
+	err := c.retryFenced(ctx, func(ctx context.Context) (err error) {
 		value := namespace.Lease{Owner: request.Owner, Path: request.Path}
 		if value.Generation, err = c.getGeneration(); err != nil {
 			return err
@@ -86,7 +86,7 @@ func (c *Coordinator) findReadableBase(ctx context.Context, path core.Path) (*co
 
 // OpenTree begins a read of the tree at path, which stays readable if it is overwritten or deleted.
 func (c *Coordinator) OpenTree(ctx context.Context, owner string, path core.Path) (lease *Lease, _ error) {
-	err := c.retryFenced(ctx, func() error {
+	err := c.retryFenced(ctx, func(ctx context.Context) error {
 		file, err := c.statTree(ctx, path)
 		if err == nil { // A group of its own spreads the readers of a popular tree over the shards.
 			lease, err = c.writeLease(ctx, namespace.NewGroup(), namespace.Lease{Owner: owner, Base: &file})
@@ -175,7 +175,7 @@ func (l *Lease) checkSave() error {
 func (l *Lease) findHolds(ctx context.Context, targets []namespace.Target) (namespace.Holds, error) {
 	c := l.coordinator
 	holds, err := c.namespace.FindHolds(ctx, l.key, targets)
-	if err == nil && !c.config.Watermark.IsRecent(holds.Epoch) {
+	if err == nil && !c.config.Volume.IsRecent(ctx, holds.Epoch) {
 		if err = l.sendStage(ctx, c.epochs.Now(), nil); err == nil {
 			holds, err = c.namespace.FindHolds(ctx, l.key, targets)
 		}
@@ -186,7 +186,7 @@ func (l *Lease) findHolds(ctx context.Context, targets []namespace.Target) (name
 // Renew postpones the expiry. For a reader, it is a read of the link under a retention rule.
 func (l *Lease) Renew(ctx context.Context) error {
 	c := l.coordinator
-	err := c.retryFenced(ctx, func() error {
+	err := c.retryFenced(ctx, func(ctx context.Context) error {
 		if l.generation != 0 {
 			if err := l.checkSave(); err != nil {
 				return err

@@ -98,7 +98,7 @@ func (c *Coordinator) Relink(ctx context.Context, target *volume.Target, source 
 func (c *Coordinator) linkAgain(
 	ctx context.Context, target *volume.Target, source *core.File, canUpload bool,
 ) (result volume.SaveResult, _ error) {
-	err := c.retryFenced(ctx, func() (err error) {
+	err := c.retryFenced(ctx, func(ctx context.Context) (err error) {
 		check := &treeCheck{Coordinator: c, canUpload: canUpload}
 		if check.generation, err = c.getGeneration(); err != nil {
 			return err
@@ -116,7 +116,7 @@ func (c *Coordinator) linkAgain(
 func (l *Lease) publishRoot(ctx context.Context, target *volume.Target, root tree.Content) (result volume.SaveResult, _ error) {
 	defer l.KeepAlive(ctx)()
 	c := l.coordinator
-	err := c.retryFenced(ctx, func() error {
+	err := c.retryFenced(ctx, func(ctx context.Context) error {
 		if err := l.checkSave(); err != nil {
 			return err
 		} else if target.Path != l.Path {

@@ -44,7 +44,7 @@ func (l *Lease) Stage(ctx context.Context, request StageRequest) (missing Missin
 			bodies[file], bodyOrder = body, append(bodyOrder, file)
 		}
 	}
-	err := l.coordinator.retryFenced(ctx, func() error {
+	err := l.coordinator.retryFenced(ctx, func(ctx context.Context) error {
 		if err := l.checkSave(); err != nil {
 			return err
 		}
@@ -85,7 +85,7 @@ func (l *Lease) PutFile(ctx context.Context, declared tree.Content, body io.Read
 		return stored, member.Err
 	}
 	isRetry := false
-	return stored, c.retryFenced(ctx, func() error {
+	return stored, c.retryFenced(ctx, func(ctx context.Context) error {
 		if isRetry {
 			if err := l.checkSave(); err != nil {
 				return err

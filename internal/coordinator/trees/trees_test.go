@@ -247,3 +247,32 @@ func TestDamagedChildListsAreReportedAndNotReconciled(t *testing.T) {
 		requireFinding("has lost its child list")
 	})
 }
+
+func TestFencedCommandsRenewEvidenceThatLooksRecent(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		raiseFloors := func() {
+			time.Sleep(2 * testEpochInterval)
+			target := f.node.Endpoint.Epochs().Now()
+			reached, err := namespace.NewClient(f.node.Router).RaiseWatermark(t.Context(), target)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, reached, target)
+		}
+		f.mustSaveTree("a", "first")
+		raiseFloors()
+		nodes := f.buildTree("second", 0) // It names registered subtrees, and files whose entries the node has cached.
+		_, err := f.saveTree("b", nodes)
+		require.NoError(t, err)
+		save := f.newSave("b", f.buildTree("third", 0))
+		lease, err := save.StageChanges(t.Context(), f.node.Trees)
+		require.NoError(t, err)
+		raiseFloors()
+		root := save.Nodes[len(save.Nodes)-1]
+		_, err = f.node.Trees.Publish(t.Context(), trees.PublishRequest{
+			Target: save.Target, Root: tree.Content{Fingerprint: root.Fingerprint, Size: root.NodeSize}, Owner: treetest.Owner, Lease: lease.ID,
+		})
+		require.NoError(t, err)
+		raiseFloors()
+		_, err = f.copyTree("b", "c")
+		require.NoError(t, err)
+	}, func(config *node.Config) { config.Maintenance.ReclaimDelay = 12 * testEpochInterval })
+}

@@ -156,7 +156,7 @@ func (s *save) chooseFirstStep() step {
 	}
 	// A forced recovery may have lost the entry although its epoch is recent.
 	cached, _ := s.entries.Get(s.claim.Fingerprint)
-	if s.config.Watermark.IsRecent(cached.LinkEpoch) && !s.config.IsReclaimSuspended() && !s.mayHaveGainedMargin(cached) {
+	if s.isRecent(cached.LinkEpoch) && !s.config.IsReclaimSuspended() && !s.mayHaveGainedMargin(cached) {
 		return s.acceptEntry(cached, nil)
 	}
 	return stepLookUp
@@ -253,7 +253,7 @@ func (s *save) acceptEntry(entry index.Entry, err error) step {
 	switch {
 	case entry.Size == 0:
 		return s.prepareStoredLink(nil)
-	case s.next != stepRenew && !s.isKept && !s.config.Watermark.IsRecent(entry.LinkEpoch):
+	case s.next != stepRenew && !s.isKept && !s.isRecent(entry.LinkEpoch):
 		return stepRenew
 	}
 	return stepProbe
@@ -327,7 +327,7 @@ func (s *save) isUnchanged(current index.Answer) bool {
 
 func (s *save) acceptRepair(repaired core.Content) step {
 	s.entry.Replicas, s.entry.Encoding = repaired.Replicas, repaired.Encoding
-	if s.runCounts[stepAwaitRepair] == 1 && !s.config.Watermark.IsRecent(s.entry.LinkEpoch) { // the copy took long
+	if s.runCounts[stepAwaitRepair] == 1 && !s.isRecent(s.entry.LinkEpoch) { // the copy took long
 		return stepRenew
 	}
 	return stepProbe // the repair is shared, so its confirmations may predate this save

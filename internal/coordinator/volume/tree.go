@@ -94,3 +94,24 @@ func refuseTree(file *core.File) error {
 	}
 	return nil
 }
+
+type minEpochKey struct{}
+
+// RequireEpoch returns a context for the attempt that follows a fenced command of a tree. Its members renew evidence below
+// minEpoch, because an audit can raise the floors above evidence that looks recent.
+func RequireEpoch(ctx context.Context, minEpoch core.Epoch) context.Context {
+	return context.WithValue(ctx, minEpochKey{}, minEpoch)
+}
+
+// IsRecent reports whether a command of a tree with epoch is unlikely to be fenced.
+func (v *Volume) IsRecent(ctx context.Context, epoch core.Epoch) bool {
+	minEpoch, _ := ctx.Value(minEpochKey{}).(core.Epoch)
+	return epoch >= minEpoch && v.config.Watermark.IsRecent(epoch)
+}
+
+func (s *save) isRecent(epoch core.Epoch) bool {
+	if s.isMember {
+		return s.IsRecent(s.job.ctx, epoch)
+	}
+	return s.config.Watermark.IsRecent(epoch)
+}
