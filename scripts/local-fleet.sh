@@ -5,6 +5,7 @@
 #   local-fleet.sh [OPTION...] [WORKLOAD [BENCH_FLAG...]]      The default workload is fleet.
 #
 # --preset NAME     small: 12 nodes and about 500 shards, for counts and CPU time on 4 cores (the default)
+#                   full:  small with shards so full that none merges, and a limit at which none splits
 #                   large: 100 nodes and about 650 shards, for 32 cores
 #                   hot:   24 nodes, each pinned to one of the first 24 cores, which shows a busy host
 # --nodes COUNT, --shards COUNT, --rate SAVES_PER_SECOND, --seconds SECONDS   override the preset
@@ -35,9 +36,10 @@ done
 # merging, and lets few of them split.
 case ${options[preset]} in
   small) defaults=(12 500 60 400 640) ;;
+  full) defaults=(12 500 60 3000 1000000) ;;
   large) defaults=(100 650 500 1500 2400) ;;
   hot) defaults=(24 500 1000 4000 1000000) && export NODE_CPUS=${NODE_CPUS:-$(echo {0..23})} ;;
-  *) echo "unknown preset ${options[preset]}; expected small, large or hot" >&2 && exit 2 ;;
+  *) echo "unknown preset ${options[preset]}; expected small, full, large or hot" >&2 && exit 2 ;;
 esac
 readonly node_count=${options[nodes]:-${defaults[0]}} shard_count=${options[shards]:-${defaults[1]}}
 readonly rate=${options[rate]:-${defaults[2]}} seconds=${options[seconds]:-30}

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Prints the cost of put --tree and of its reads, beside those of a tar.zst and of put -r. The clients have a job's token.
 #
-#   local-fleet.sh --directory FLEET --seconds 1 --keep-running
+#   local-fleet.sh --preset full --directory FLEET --seconds 1 --keep-running
 #   measure-tree-objects.sh FLEET TREE [SECTION...]     The sections are recursive, tar and tree, and by default all.
 #
 #   JOBS            the number of concurrent readers (20)
