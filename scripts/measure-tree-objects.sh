@@ -120,6 +120,13 @@ measure_tree() {
   "$DEDUPVOL" get -q -r --cache-dir "$readers/cache" "$prefix/tree/3" "$readers/out-0"
   seq "$jobs" | xargs -P "$jobs" -I{} cp -al "$readers/cache" "$readers/cache-{}" # Each job has its own agent.
   measure_reads "tree: $jobs reads, 3% new" "$get"' --cache-dir "$readers/cache-$job" --cache-size 100GiB'
+  [[ -w /dev/fuse ]] || return 0
+  (cd tree && find . -type f -print0) | sort -z | perl -0 -ne 'print if $. % 50 == 0' >selected
+  local mount='mkdir -p "$readers/mount-$job" && TMPDIR=$readers "$DEDUPVOL" mount --prefetch-list "$prefix/list" "$prefix/tree/4" \
+    "$readers/mount-$job" -- env -C "$readers/mount-$job" xargs -0 -a "$PWD/selected" cat >"$readers/sample-$job"'
+  measure_row 'mount: 2%, no list' 1 1 "$mount"
+  measure_row "mount: $jobs times 2%" "$jobs" "$jobs" "$mount"
+  env -C tree xargs -0 -a "$PWD/selected" cat | cmp - "$readers/sample-$jobs"
 }
 
 cp -a "$source_tree/." "$directory/tree"
