@@ -64,10 +64,12 @@ func runMount(ctx context.Context, command *cli.Command, remote *client.Client, 
 			return err
 		}
 		err = errors.Join(waitForMountEnd(ctx, command, mounted), mounted.Stop())
-		if names := mounted.ListRead(); err == nil && listPath != "" && len(names) > 0 && !slices.Equal(names, prefetch) {
+		names := mounted.ListRead()
+		isComplete := err == nil && len(names) > 0 || len(names) > len(prefetch) // A failed job may have ended early.
+		if listPath != "" && isComplete && !slices.Equal(names, prefetch) {
 			list := strings.NewReader(prefetchListHeader + strings.Join(names, "\x00"))
 			if _, err := remote.Put(context.WithoutCancel(ctx), listPath, list, nil); err != nil {
-				warn(err) // The job has succeeded, and its token may be read-only.
+				warn(err) // The job's token may be read-only.
 			}
 		}
 		return err
@@ -100,10 +102,11 @@ func waitForMountEnd(ctx context.Context, command *cli.Command, mounted *mount.M
 		child := exec.CommandContext(ctx, "/bin/sh", append([]string{"-c", `exec "$@"`, "sh"}, arguments...)...)
 		child.Stdin, child.Stdout, child.Stderr = command.Root().Reader, command.Root().Writer, command.Root().ErrWriter
 		child.Cancel, child.WaitDelay = func() error { return child.Process.Signal(syscall.SIGTERM) }, cancellationTimeout/3
-		if err := child.Run(); err != nil {
-			return fmt.Errorf("%s: %w", arguments[0], err)
+		err := child.Run()
+		if exited, ok := errors.AsType[*exec.ExitError](err); ok {
+			return fmt.Errorf("%s: %w", arguments[0], commandError{exited})
 		}
-		return nil
+		return err
 	}
 	fmt.Fprintf(command.Root().ErrWriter, "mounted %q\n", command.Args().Get(1))
 	unmounted := make(chan struct{})

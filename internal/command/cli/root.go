@@ -3,8 +3,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"runtime"
 	"slices"
@@ -32,10 +34,21 @@ func Main() int {
 		for line := range strings.SplitSeq(err.Error(), "\n") {
 			fmt.Fprintln(os.Stderr, "dedupvol:", quoteUnprintable(line))
 		}
-		return 1
+		return getExitStatus(err)
 	}
 	return 0
 }
+
+// getExitStatus passes on the status of the COMMAND of mount.
+func getExitStatus(err error) int {
+	if exited, ok := errors.AsType[commandError](err); ok {
+		return max(exited.ExitCode(), 1)
+	}
+	return 1
+}
+
+// commandError is the failure of a program that the user has named.
+type commandError struct{ *exec.ExitError }
 
 // runInterruptibly abandons run if it outlasts ctx by cancellationTimeout. No context interrupts a blocked pipe.
 func runInterruptibly(ctx context.Context, run func() error) error {
