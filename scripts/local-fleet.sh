@@ -36,7 +36,7 @@ done
 # merging, and lets few of them split.
 case ${options[preset]} in
   small) defaults=(12 500 60 400 640) ;;
-  full) defaults=(12 500 60 3000 1000000) ;;
+  full) defaults=(12 500 60 4000 1000000) ;;
   large) defaults=(100 650 500 1500 2400) ;;
   hot) defaults=(24 500 1000 4000 1000000) && export NODE_CPUS=${NODE_CPUS:-$(echo {0..23})} ;;
   *) echo "unknown preset ${options[preset]}; expected small, full, large or hot" >&2 && exit 2 ;;

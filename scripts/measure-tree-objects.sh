@@ -11,7 +11,7 @@
 #
 # Each section saves a copy of TREE in which every file has a new last line, so that the first save finds no duplicate.
 # The nodes' figures count until they are idle again, less what idle nodes use. Reclamation comes minutes later.
-# Requires curl, perl and zstd.
+# Requires curl, jq, perl and zstd.
 set -euo pipefail
 
 # shellcheck disable=SC1091
@@ -22,6 +22,10 @@ directory=$(mktemp -d) readers=$(mktemp -d -p "${READ_DIRECTORY:-${TMPDIR:-/tmp}
 trap 'remove_entries "$readers" && rm -rf "$directory" "$readers"' EXIT
 mapfile -t stat_files < <(sed 's|.*|/proc/&/stat|' "$DATA_ROOT"/*.pid)
 IFS=, read -ra endpoints <<<"$DEDUPVOL_ENDPOINTS"
+for _ in $(seq 60); do
+  if "$DEDUPVOL" status --json | jq -e '.healthy and .repair_queued_count == 0' >/dev/null; then break; fi
+  sleep 1
+done
 DEDUPVOL_TOKEN=$("$DEDUPVOL" token derive --ttl 2h --allow "read,write,delete:$prefix/")
 export DEDUPVOL DEDUPVOL_TOKEN DEDUPVOL_ENDPOINTS prefix readers
 
