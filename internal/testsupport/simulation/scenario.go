@@ -87,6 +87,9 @@ func drawScenario() *scenario {
 	case drawBool(0.065):
 		s.rounds[0] = (*simulation).loseHostsAfterResizes
 		s.hasForcedRecovery = true
+	case drawBool(0.1):
+		s.rounds[0], s.initialHostCount = (*simulation).restartBesideAbsentHosts, choose(4, 5, 6, 8, 8, 9)
+		s.zones = choose(s.zones, []string{"zone-a", "zone-b", "zone-c"})
 	}
 	if s.initialHostCount > balance.SmallClusterVoters && drawBool(0.2) {
 		s.rounds = append(s.rounds, (*simulation).flapPartitions)
