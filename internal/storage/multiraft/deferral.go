@@ -19,8 +19,6 @@ const (
 	broadcastPeriod = 16
 	// maxDeferredBytes is the data of an append above which its fixed costs no longer matter.
 	maxDeferredBytes = 64 << 10
-	// maxDeferralTicks bounds the wait of a deferred append.
-	maxDeferralTicks = 5
 	// A leader hedges after hedgeFactor times the mean latency of its commits, and at least minHedgeDelay.
 	hedgeFactor   = 2
 	minHedgeDelay = 2 * time.Millisecond
@@ -69,7 +67,7 @@ func (r *replica) trackAcknowledgement(response *message) {
 	wasSurplus := follower.isSurplus
 	follower.acknowledged, follower.isSurplus = position, response.Index <= r.raft.BasicStatus().GetCommit()
 	if wasSurplus && !follower.isSurplus {
-		r.store.deferred.flushNode(follower.node)
+		r.store.deferred.flushAppend(r, follower.node)
 	}
 }
 
@@ -99,18 +97,10 @@ func (d *deferral) computeHedgeDelay() time.Duration {
 	return max(hedgeFactor*d.meanCommitLatency, minHedgeDelay)
 }
 
-// limitDeferral runs on each tick or progress check of a leader. It returns the last index that is on its way to follower.
-func (r *replica) limitDeferral(follower *peer, lastIndex uint64) uint64 {
-	sentIndex, isDeferred := r.store.deferred.findSentIndex(r, follower.node)
-	if !isDeferred || sentIndex != follower.sentIndex {
-		follower.deferralTicks = 0
-	}
-	if !isDeferred {
-		return lastIndex
-	}
-	if follower.deferralTicks++; follower.deferralTicks < maxDeferralTicks {
+// findSentIndex returns the last index up to lastIndex that is on its way to follower.
+func (r *replica) findSentIndex(follower *peer, lastIndex uint64) uint64 {
+	if sentIndex, isDeferred := r.store.deferred.findSentIndex(r, follower.node); isDeferred {
 		return sentIndex
 	}
-	r.store.deferred.flushNode(follower.node)
 	return lastIndex
 }

@@ -53,7 +53,7 @@ func TestLeaderSendsEntriesToAQuorumFirst(t *testing.T) {
 					_, lagging = c.partitionFollowers()
 					require.Len(c, lagging, int(voterCount-1)/2)
 				}
-				time.Sleep(maxDeferralTicks * c.stores[1].config.TickInterval)
+				time.Sleep(getDeferralPeriod(int(voterCount)).maxDelay + simulatedRoundTrip)
 			})
 			for _, node := range lagging {
 				require.Equal(c, c.getLastIndex(1), c.getLastIndex(node))
@@ -64,15 +64,16 @@ func TestLeaderSendsEntriesToAQuorumFirst(t *testing.T) {
 }
 
 func TestDeferredAppendLeavesWithAnAppendOfAnotherShard(t *testing.T) {
-	runDeferringCluster(t, 3, func(c *testCluster) {
+	runDeferringCluster(t, 4, func(c *testCluster) {
 		require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
 		c.moveLeader("m", 1)
 		left, right := c.findLeader("a").replica, c.findLeader("m").replica
 		c.waitUntilIdle()
 		hasDeferred := func() bool {
-			_, forSecond := c.stores[1].deferred.findSentIndex(left, 2)
-			_, forThird := c.stores[1].deferred.findSentIndex(left, 3)
-			return forSecond || forThird
+			return slices.ContainsFunc([]core.NodeID{2, 3, 4}, func(node core.NodeID) bool {
+				_, hasAppend := c.stores[1].deferred.findSentIndex(left, node)
+				return hasAppend
+			})
 		}
 		for range 3 {
 			if !hasDeferred() {
@@ -80,9 +81,28 @@ func TestDeferredAppendLeavesWithAnAppendOfAnotherShard(t *testing.T) {
 			}
 		}
 		require.True(c, hasDeferred())
-		right.postFunction(right.markActive) // An active shard defers nothing.
-		c.incrementCounter("m", 1)
-		require.False(c, hasDeferred())
+		for _, expectsDeferred := range []bool{true, false} {
+			right.postFunction(right.markActive) // An active shard defers nothing.
+			c.incrementCounter("m", 1)
+			require.Equal(c, expectsDeferred, hasDeferred(), "an append collects entries for minDelay")
+			time.Sleep(getDeferralPeriod(4).minDelay)
+		}
+	})
+}
+
+func TestLeaderSleepsDuringADeferralAndRepeatsALostAppend(t *testing.T) {
+	runDeferringCluster(t, 6, func(c *testCluster) {
+		c.incrementCounter("a", 1)
+		_, lagging := c.partitionFollowers()
+		maxDelay := getDeferralPeriod(6).maxDelay
+		time.Sleep(maxDelay / 2)
+		require.False(c, c.stores[1].listReplicas()[0].awaitsFollowers.Load())
+		c.isolateNode(lagging[0])
+		time.Sleep(maxDelay/2 + simulatedRoundTrip)
+		require.Less(c, c.getLastIndex(lagging[0]), c.getLastIndex(1))
+		c.network.Heal()
+		time.Sleep(3 * c.stores[1].config.TickInterval)
+		require.Equal(c, c.getLastIndex(1), c.getLastIndex(lagging[0]))
 	})
 }
 

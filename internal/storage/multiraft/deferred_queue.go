@@ -3,15 +3,31 @@ package multiraft
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
-// deferredQueue holds the appends that no commit waits for (deferral.go), by their destination. They leave together, and
-// mostly with an append that cannot wait, so they share its write to the network and its fsync. It is safe for
-// concurrent use.
+// deferralPeriod times a deferred append, unless its sender needs it sooner.
+type deferralPeriod struct {
+	// minDelay is how long it collects the later entries of its shard. It then leaves with the next append for its node.
+	minDelay time.Duration
+	maxDelay time.Duration
+}
+
+// getDeferralPeriod is short for an odd voterCount. The voters outside the quorum are then all that a forced recovery
+// may have left, whereas any half of an even count has every committed entry.
+func getDeferralPeriod(voterCount int) deferralPeriod {
+	if voterCount%2 == 1 {
+		return deferralPeriod{maxDelay: 500 * time.Millisecond}
+	}
+	return deferralPeriod{minDelay: time.Second, maxDelay: 2 * time.Second}
+}
+
+// deferredQueue holds the appends that no commit waits for (deferral.go), by their destination. They mostly leave with an
+// append that cannot wait, so they share its write to the network and its fsync. It is safe for concurrent use.
 type deferredQueue struct {
 	endpoint *rpc.Endpoint
 
@@ -23,6 +39,9 @@ type deferredQueue struct {
 type deferredAppend struct {
 	sender  *replica
 	message *message
+	// dueAt is the end of its minDelay, and timer sends it after its maxDelay.
+	dueAt time.Time
+	timer *time.Timer
 }
 
 // findAppend requires mu. It returns nil if sender has no append for node.
@@ -38,38 +57,41 @@ func (q *deferredQueue) findAppend(sender *replica, node core.NodeID) *deferredA
 func (q *deferredQueue) deferAppend(sender *replica, outbound outboundMessage) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.addLocked(sender, outbound)
+	if !q.mergeLocked(sender, outbound) {
+		period := getDeferralPeriod(sender.state.Descriptor.CountVoters())
+		q.appends[outbound.node] = append(q.appends[outbound.node], deferredAppend{
+			sender: sender, message: outbound.message, dueAt: time.Now().Add(period.minDelay),
+			timer: time.AfterFunc(period.maxDelay, func() { q.flushAppend(sender, outbound.node) }),
+		})
+	}
 }
 
-// sendAppend sends an append of sender, together with those that are queued for its node.
+// sendAppend sends an append of sender, together with those for its node that are due.
 func (q *deferredQueue) sendAppend(sender *replica, outbound outboundMessage) {
 	q.mu.Lock()
-	isAlone := len(q.appends[outbound.node]) == 0
-	if !isAlone {
-		q.addLocked(sender, outbound)
-		q.sendLocked(outbound.node)
-	}
+	isMerged := q.mergeLocked(sender, outbound)
+	q.sendLocked(sender, outbound.node)
 	q.mu.Unlock()
-	if isAlone {
+	if !isMerged {
 		sendMessage(q.endpoint, outbound)
 	}
 }
 
-// addLocked merges outbound with the previous append of sender.
-func (q *deferredQueue) addLocked(sender *replica, outbound outboundMessage) {
-	next := outbound.message
-	if queued := q.findAppend(sender, outbound.node); queued != nil {
-		if previous := queued.message; previous.isContinuedBy(next) {
-			coverage.Mark("deferred appends were merged")
-			next.Index, next.LogTerm, next.Entries = previous.Index, previous.LogTerm, append(
-				previous.Entries,
-				next.Entries...)
-			queued.message = next
-			return
-		}
-		q.sendLocked(outbound.node)
+// mergeLocked reports whether it has added outbound to the queued append of sender. It sends one that outbound does not continue.
+func (q *deferredQueue) mergeLocked(sender *replica, outbound outboundMessage) bool {
+	queued, next := q.findAppend(sender, outbound.node), outbound.message
+	if queued == nil {
+		return false
 	}
-	q.appends[outbound.node] = append(q.appends[outbound.node], deferredAppend{sender, next})
+	previous := queued.message
+	if !previous.isContinuedBy(next) {
+		q.sendLocked(sender, outbound.node)
+		return false
+	}
+	coverage.Mark("deferred appends were merged")
+	next.Index, next.LogTerm, next.Entries = previous.Index, previous.LogTerm, append(previous.Entries, next.Entries...)
+	queued.message = next
+	return true
 }
 
 // findSentIndex returns the index that precedes the entries that sender has queued for node.
@@ -82,31 +104,38 @@ func (q *deferredQueue) findSentIndex(sender *replica, node core.NodeID) (index 
 	return 0, false
 }
 
-// flushNode sends the appends of all senders for node.
-func (q *deferredQueue) flushNode(node core.NodeID) {
+// flushAppend sends the append that sender has queued for node, if any.
+func (q *deferredQueue) flushAppend(sender *replica, node core.NodeID) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.sendLocked(node)
-}
-
-// flushSender is flushNode for each node for which sender has an append.
-func (q *deferredQueue) flushSender(sender *replica) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, member := range sender.view.Load().state.Descriptor.Replicas {
-		if q.findAppend(sender, member.Node) != nil {
-			q.sendLocked(member.Node)
-		}
+	if q.findAppend(sender, node) != nil {
+		q.sendLocked(sender, node)
 	}
 }
 
-// sendLocked holds mu while it sends, so that no later append overtakes these.
-func (q *deferredQueue) sendLocked(node core.NodeID) {
-	for _, queued := range q.appends[node] {
+// flushSender sends all appends of sender.
+func (q *deferredQueue) flushSender(sender *replica) {
+	for _, member := range sender.view.Load().state.Descriptor.Replicas {
+		q.flushAppend(sender, member.Node)
+	}
+}
+
+// sendLocked sends the append of sender for node, and those that are due. It holds mu meanwhile, so
+// that no later append overtakes these.
+func (q *deferredQueue) sendLocked(sender *replica, node core.NodeID) {
+	q.appends[node] = slices.DeleteFunc(q.appends[node], func(queued deferredAppend) bool {
+		if queued.sender != sender && time.Now().Before(queued.dueAt) {
+			return false
+		}
+		queued.timer.Stop()
 		queued.sender.attachTimes(queued.message)
 		sendMessage(q.endpoint, outboundMessage{node, queued.message})
+		queued.sender.awaitFollowers()
+		return true
+	})
+	if len(q.appends[node]) == 0 {
+		delete(q.appends, node)
 	}
-	delete(q.appends, node)
 }
 
 func (m *message) getLastIndex() uint64 { return m.Index + uint64(len(m.Entries)) }

@@ -205,7 +205,7 @@ func (r *replica) serveReadIndex(
 	results := r.runQueries(ctx, registered, operations)
 	var request fsm.ReadIndexRequest
 	if codec.Decode(operations[0].Payload, &request) == nil { // Otherwise results has the error.
-		r.store.deferred.flushNode(request.Node)
+		r.store.deferred.flushAppend(r, request.Node)
 		r.load.recordReads(request.ReadCount, request.ReadCount-1)
 	}
 	return results

@@ -46,9 +46,7 @@ type peer struct {
 	appendEnd    shard.Position
 	appendCommit uint64
 	// sentIndex is the last entry that was on its way to the peer at the leader's last tick or progress check.
-	// deferralTicks counts those at which the next entry was deferred.
-	sentIndex     uint64
-	deferralTicks int
+	sentIndex uint64
 	// acknowledged is the term and index of the peer's best append response. isSurplus means that this was not needed
 	// for a commit (deferral.go).
 	acknowledged shard.Position

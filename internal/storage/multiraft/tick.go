@@ -216,6 +216,7 @@ func (r *replica) inspectFollowers() {
 	l.checkedMark = progressMark{index: max(l.lastIndex, r.last.Index), readSequence: l.readSequence}
 	isSettled := r.hasCompleted(l.checkedMark)
 	r.replicatedIndex = r.last.Index
+	r.awaitsFollowers.Store(false) // A deferred append sets it again when it leaves, perhaps during this check.
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		follower := r.getPeer(shard.ReplicaID(id))
 		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
@@ -223,10 +224,12 @@ func (r *replica) inspectFollowers() {
 			// If appends were lost, only an empty one may get the rejection that restarts them.
 			follower.appendEnd = shard.Position{}
 		}
-		follower.sentIndex = r.limitDeferral(follower, l.checkedMark.index)
-		isSettled = isSettled && (progress.Match >= l.checkedMark.index || !r.mayBeRunning(shard.ReplicaID(id)))
+		follower.sentIndex = r.findSentIndex(follower, l.checkedMark.index)
+		isSettled = isSettled && (progress.Match >= follower.sentIndex || !r.mayBeRunning(shard.ReplicaID(id)))
 	})
-	r.awaitsFollowers.Store(!isSettled)
+	if !isSettled {
+		r.awaitFollowers()
+	}
 	if isOnTime {
 		r.ticksToIdle = max(r.ticksToIdle-1, 0)
 	}
