@@ -37,6 +37,7 @@ func runCodingCluster(t *testing.T, test func(c testCluster), options ...nodetes
 		c := testCluster{t, nodetest.Start(t, codedHostCount, append(options, func(config *node.Config) {
 			config.Blob.BlockSize = codedBlockSize
 		})...)}
+		time.Sleep(5 * time.Second) // A ready cluster may have only three voters, which do not survive two failures.
 		test(c)
 	})
 }
