@@ -114,3 +114,29 @@ Before the last change, a learner in the leader's zone could displace the leader
 
 The chance that the permanent loss of 1% of the hosts takes some quorum rises from 0.08% to 0.13% for 400 hosts, and from 0.36% to 0.61% for 1,000: three of six fail more often than three of five.
 The three survivors of six, however, have every committed entry between them.
+
+## What the sixth voter costs
+
+Three clusters of 12 nodes ran `scripts/local-fleet.sh --shards 46 --rate 100 --seconds 20` at the same time, three times, on a 32-core VM that other programs kept busy.
+Only the counts and the simultaneous CPU times are comparable. The figures are for one request of the mix, and reads still called each witness by itself.
+
+| | Five voters | Six | Six, with longer deferral |
+|---|---|---|---|
+| CPU, ms | 3.85; 3.38; 3.69 | 4.34; 3.95; 4.06 | 4.06; 3.80; 3.81 |
+| Appends | 1.33; 1.53; 1.62 | 1.91; 1.96; 2.15 | 1.65; 1.74; 1.88 |
+| Fsyncs of the write-ahead log | 1.69; 1.85; 1.95 | 2.18; 2.23; 2.42 | 2.04; 2.12; 2.30 |
+| Bytes of that log, kB | 10.8; 12.0; 12.6 | 13.6; 14.4; 15.4 | 13.2; 14.0; 14.9 |
+| Frames | 11.0; 11.9; 12.4 | 13.8; 14.2; 15.0 | 13.1; 13.7; 14.4 |
+| Context switches | 51; 54; 55 | 57; 59; 61 | 56; 57; 59 |
+
+The sixth voter cost 10 to 17% of the CPU time, and costs 3 to 12% with the longer deferral. An entry now has 4.3 to 4.6 fsyncs, and its quorum needs four. The rest is the third witness of a read.
+
+| Option | Result |
+|---|---|
+| [Deferred appends](quorum-first.md) collect entries for 1 s and leave within 2 s, and the leader checks no progress meanwhile | Kept. They had left with the next append for their host, so few were merged. |
+| The same for odd counts | A forced recovery on the last of three voters then lost a write that was half a second old, which a test noticed. They keep 0.5 s. |
+| A follower is not woken when its append is durable, but only by its next message | Not committed. In three simultaneous pairs, the CPU time changed by 0, −2 and −2%, and the context switches by −2%. |
+| Two voters that keep only the log | Not built. All six together spend 9% of the CPU time on applying, so it saves at most 3%. Such a voter needs a snapshot before it can lead, just when two hosts are absent. |
+| Two witnesses | [Unsafe](#two-witnesses-are-unsafe). |
+
+Each fsync writes at least one block of 4 KiB, so the log's bytes follow the quorum: a fifth more than with five voters. Only fewer entries would reduce them.

@@ -97,7 +97,7 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 			newCountSetting("split-rate", balance.DefaultSplitRate, 1, nil,
 				"operations per second above which a shard splits"),
 			newCountSetting("large-cluster-hosts", balance.DefaultLargeClusterHosts, 5, &n.Balance.LargeClusterHosts,
-				"hosts from which shards have 5 voters"),
+				"hosts from which shards have 6 voters"),
 			newStringSetting("log-level", "info", nil, "`LEVEL`: debug, info, warn or error"),
 			newStringSetting("log-format", "text", nil, "`FORMAT`: text or json"),
 			newStringSetting("access-log", "", &config.AccessLogFile,
