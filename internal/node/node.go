@@ -183,7 +183,7 @@ func (n *Node) openServices() (err error) {
 		Router: n.Router, Content: contents, Members: n.Mirror, Logger: c.Logger, BlockSize: n.Blobs.BlockSize(),
 	})
 	n.Fsck = fsck.New(fsck.Config{
-		Fragments: contents.Fragments, Control: n.Control, Logger: c.Logger,
+		Fragments: contents.Fragments, Control: n.Control, Trees: n.Trees, Logger: c.Logger,
 		Router: n.Router, Blobs: n.Blobs, Members: n.Mirror, GetTopology: n.Repairer.GetTopology,
 	})
 	n.addCloser(n.Fsck.Close)
@@ -191,7 +191,7 @@ func (n *Node) openServices() (err error) {
 	c.Maintenance.Router, c.Maintenance.Blobs, c.Maintenance.Content = n.Router, n.Blobs, contents
 	c.Maintenance.Members, c.Maintenance.Logger, c.Maintenance.IsReclaimSuspended = n.Mirror, c.Logger,
 		n.Control.IsReclaimSuspended
-	c.Maintenance.Repairer, c.Maintenance.Watermark = n.Repairer, n.watermark
+	c.Maintenance.Repairer, c.Maintenance.Trees, c.Maintenance.Watermark = n.Repairer, n.Trees, n.watermark
 	c.Maintenance.RefreshMembers, c.Maintenance.GetSuspensionVersion = n.Mirror.Refresh, n.Mirror.GetSuspensionVersion
 	c.Maintenance.DB, c.Maintenance.CountDomainChanges = n.db, n.Mirror.CountDomainChanges
 	n.Maintenance = maintenance.New(c.Maintenance)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/api/registry"
+	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/service/index"
@@ -32,10 +34,10 @@ func (h *Handler) findContent(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	search := contentSearch{config: &h.config, token: getToken(r), fingerprint: fingerprint}
+	search := contentSearch{config: &h.config, token: getToken(r), fingerprint: fingerprint, trees: h.config.Trees.NewSearch()}
 	// An acquisition leaves its outbox only after the index has its ref, so this order misses no link.
 	if after == (core.RefID{}) {
-		if err := search.addQueuedRefs(r.Context()); err != nil {
+		if err := cmp.Or(search.addQueuedRefs(r.Context()), h.config.Trees.WaitForRefs(r.Context())); err != nil {
 			return nil, err
 		}
 	}
@@ -61,13 +63,16 @@ type contentSearch struct {
 	config      *Config
 	token       *auth.Token
 	fingerprint core.Fingerprint
+	trees       *trees.Search
 	refs        []index.Ref
+	// members has the trees.Occurrence.Member of each of refs.
+	members []string
 }
 
-func (s *contentSearch) addRef(ref index.Ref) {
+func (s *contentSearch) addRef(ref index.Ref, member string) {
 	ref.Path = ref.Path.TrimStripe()
 	if policyPath, isCovered := ref.Path.GetPolicyPath(); isCovered && s.token.Authorize(auth.Read, policyPath) == nil {
-		s.refs = append(s.refs, ref)
+		s.refs, s.members = append(s.refs, ref), append(s.members, member)
 	}
 }
 
@@ -78,7 +83,7 @@ func (s *contentSearch) addQueuedRefs(ctx context.Context) error {
 		}
 		for _, record := range records {
 			if record.Value.Content.Fingerprint == s.fingerprint {
-				s.addRef(index.Ref{ID: record.ID, Path: core.Path(record.Key)})
+				s.addRef(index.Ref{ID: record.ID, Path: core.Path(record.Key)}, "")
 			}
 		}
 	}
@@ -91,7 +96,16 @@ func (s *contentSearch) addIndexedRefs(ctx context.Context, after core.RefID) (n
 		if err != nil {
 			return "", err
 		}
-		if s.addRef(ref); len(s.refs) >= findPageSize {
+		occurrences := []trees.Occurrence{{Link: ref}}
+		if namespace.IsGroup(ref.Path) {
+			if occurrences, err = s.trees.FindOccurrences(ctx, ref); err != nil {
+				return "", err
+			}
+		}
+		for _, occurrence := range occurrences {
+			s.addRef(occurrence.Link, occurrence.Member)
+		}
+		if len(s.refs) >= findPageSize {
 			return hex.EncodeToString(ref.ID[:]), nil
 		}
 	}
@@ -114,12 +128,19 @@ func (s *contentSearch) resolveMatches(ctx context.Context) ([]schema.Match, err
 		if file.Ref != ref.ID {
 			trashed, err := s.config.Volume.StatTrashed(ctx, ref.Path, ref.ID)
 			if err == nil {
-				matches = append(matches, registry.MatchTrashedLink(trashed))
+				match := registry.MatchTrashedLink(trashed)
+				match.Member = s.members[position]
+				matches = append(matches, match)
 			} else if !errors.Is(err, core.ErrNotFound) {
 				return nil, err
 			}
 		}
-		if file.Fingerprint != s.fingerprint {
+		if ref.IsSubtree && file.Tree != nil && ref.Fingerprint == file.Fingerprint {
+			matches = append(matches, schema.Match{
+				Kind: schema.TreeMatch, Path: string(file.Path), Member: s.members[position], Modified: file.Modified.Time(),
+			})
+		}
+		if ref.IsSubtree || file.Tree != nil || file.Fingerprint != s.fingerprint {
 			continue
 		}
 		if name, _, isInRepository := file.Path.SplitRepository(); isInRepository {

@@ -16,6 +16,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/background/fsck"
+	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/platform/oidc"
@@ -46,6 +47,7 @@ type Config struct {
 	Router     *routing.Router
 	Fsck       *fsck.Checker
 	Volume     access.Volume
+	Trees      *trees.Coordinator
 	Logger     *slog.Logger
 }
 

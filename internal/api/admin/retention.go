@@ -137,7 +137,7 @@ func (h *Handler) previewRule(r *http.Request) (any, error) {
 			if !core.IsDirectoryMarker(file.Path, file.Size) {
 				preview.FileCount++
 			}
-			preview.LogicalBytes += file.Size
+			preview.LogicalBytes += file.GetTotalSize()
 			if len(preview.Examples) < maxPreviewExamples {
 				preview.Examples = append(preview.Examples, string(file.Path))
 			}

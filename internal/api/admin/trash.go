@@ -68,7 +68,7 @@ func (h *Handler) listTrash(r *http.Request) (any, error) {
 func describeTrashed(trashed *namespace.TrashedFile) schema.TrashEntry {
 	file := &trashed.File
 	entry := schema.TrashEntry{
-		Path: file.Path.GetDisplayName(), Version: hex.EncodeToString(file.Ref[:]), Size: file.Size,
+		Path: file.Path.GetDisplayName(), Version: hex.EncodeToString(file.Ref[:]), Size: file.GetTotalSize(),
 		Modified: file.Modified.Time(), Deleted: trashed.Deleted.Time(), Expires: trashed.Expires.Time(),
 		Sequence: trashed.Sequence,
 	}
@@ -96,7 +96,7 @@ func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
 	rankTime := cmp.Or(file.RankTime, file.Modified) // The nodes of core.Version4 rank a file by it and by Created.
 	target := volume.Target{
 		Path: file.Path, Attributes: file.Attributes, Precondition: core.Precondition{MustNotExist: needsAbsence},
-		Created: cmp.Or(file.Created, rankTime), FallbackTrashAge: fallbackTrashAge,
+		Created: cmp.Or(file.Created, rankTime), FallbackTrashAge: fallbackTrashAge, AcceptsTree: true,
 	}
 	switch current, err := h.resolveStored(ctx, file.Path); {
 	case errors.Is(err, core.ErrNotFound):

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
+	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
@@ -35,6 +36,7 @@ type Config struct {
 	GetTopology func() *redundancy.Topology
 	Fragments   *fragment.Client
 	Control     *control.Service
+	Trees       *trees.Coordinator
 	Logger      *slog.Logger
 }
 
@@ -113,6 +115,8 @@ type audit struct {
 	// incomplete has the contents of the current page that lack a listed blob.
 	incomplete      []core.Fingerprint
 	requestsRepairs bool
+	// search is nil until a tree has lost a member.
+	search *trees.Search
 }
 
 func (a *audit) checkLinks(ctx context.Context) error {

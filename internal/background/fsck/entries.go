@@ -41,7 +41,7 @@ func (a *audit) checkEntries(ctx context.Context) error {
 			if err := a.checkEntry(ctx, fingerprint, &entry.Value, refCount); err != nil {
 				return err
 			}
-			a.checkBlobs(fingerprint, probed[fingerprint], refCount, path, isIntact)
+			a.checkBlobs(ctx, fingerprint, probed[fingerprint], refCount, path, isIntact)
 		}
 		a.requestRepairs(ctx)
 	}
@@ -166,7 +166,8 @@ func (c *Checker) confirmWrongRefCount(ctx context.Context, fingerprint core.Fin
 }
 
 func (a *audit) checkBlobs(
-	fingerprint core.Fingerprint, entry *index.Entry, refCount int64, path core.Path, isIntact map[core.BlobID]bool,
+	ctx context.Context, fingerprint core.Fingerprint, entry *index.Entry, refCount int64, path core.Path,
+	isIntact map[core.BlobID]bool,
 ) {
 	report := a.report
 	if entry.RefCount == 0 {
@@ -197,7 +198,7 @@ func (a *audit) checkBlobs(
 		report.recordProblem(UnderReplicated, 1, "SHA-256 %s is unreadable until a node has copied its inherited or unlisted blobs",
 			fingerprint)
 	default:
-		report.recordProblem(LostEntries, 1, "SHA-256 %s, ref count %d, path %q", fingerprint, refCount, path)
+		a.recordLoss(ctx, fingerprint, refCount, path)
 	}
 }
 

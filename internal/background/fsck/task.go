@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -89,6 +90,13 @@ func (t *task) recheckDamage(ctx context.Context) error {
 		if !descriptor.Contains(recorded) {
 			continue
 		}
+		if group := core.Path(recorded); t.kind == shard.Namespace && namespace.IsGroup(group) {
+			if dangling, err := maintenance.FindDanglingGroupRefs(ctx, t.config.Router, group); err != nil {
+				return err
+			} else if len(dangling) > 0 {
+				continue
+			}
+		}
 		damaged, err := t.findDamage(ctx, recorded)
 		if damaged == recorded {
 			continue
@@ -134,6 +142,8 @@ func (t *task) checkPage(ctx context.Context, first shard.Key) (damaged []shard.
 	if t.kind == shard.Index {
 		err = t.leader.Read(func(reader *fsm.Reader) {
 			damaged, next = index.FindWrongRefCounts(reader, first, pageSize)
+			damaged = append(damaged, index.FindDamagedSubtrees(reader, first, next)...)
+			slices.Sort(damaged)
 		})
 		return damaged, next, err
 	}

@@ -23,7 +23,7 @@ func (c *Checker) startTreeChecks(ctx context.Context) (finish func(report *Repo
 	router := c.config.Router
 	checks := []func(*audit) error{
 		func(a *audit) error { return visitPages(ctx, a.namespace.ScanHolds(ctx), a.checkHolds) },
-		func(a *audit) error { return visitPages(ctx, a.namespace.ScanLists(ctx), a.checkLists) },
+		func(a *audit) error { return a.checkGroups(ctx) },
 		func(a *audit) error { return visitPages(ctx, a.index.ScanSubtrees(ctx), a.checkSubtrees) },
 		func(a *audit) error { return a.checkSubtreeRefs(ctx) },
 		func(a *audit) error {
@@ -88,6 +88,48 @@ func (a *audit) checkGroupRefs(ctx context.Context, refs []index.Ref) error {
 	return err
 }
 
+// checkGroups passes all lists to checkLists, and those of each group to checkUseCounts.
+func (a *audit) checkGroups(ctx context.Context) error {
+	var group []fsm.Record[namespace.ChildList]
+	err := visitPages(ctx, a.namespace.ScanLists(ctx), func(ctx context.Context, lists []fsm.Record[namespace.ChildList]) error {
+		for _, list := range lists {
+			if len(group) > 0 && list.Key != group[0].Key {
+				if err := a.checkUseCounts(ctx, group); err != nil {
+					return err
+				}
+				group = nil
+			}
+			group = append(group, list)
+		}
+		return a.checkLists(ctx, lists)
+	})
+	if err != nil {
+		return err
+	}
+	return a.checkUseCounts(ctx, group)
+}
+
+// checkUseCounts reads the group again after a difference, because no scan sees a snapshot.
+func (a *audit) checkUseCounts(ctx context.Context, lists []fsm.Record[namespace.ChildList]) error {
+	wrong := namespace.FindWrongUseCounts(lists)
+	for readCount := 1; len(wrong) > 0; readCount++ {
+		group := core.Path(lists[0].Key)
+		if readCount == confirmationCount {
+			a.report.recordProblem(WrongRefCounts, int64(len(wrong)), "group %q has a wrong use count", group)
+			break
+		}
+		var current []fsm.Record[namespace.ChildList]
+		for page, err := range a.namespace.ScanGroupLists(ctx, group) {
+			if current = append(current, page...); err != nil {
+				return err
+			}
+		}
+		stillWrong := namespace.FindWrongUseCounts(current)
+		wrong = slices.DeleteFunc(wrong, func(id core.RefID) bool { return !slices.Contains(stillWrong, id) })
+	}
+	return nil
+}
+
 // checkLists requires the refs of each list, and that it is dropped or registered.
 func (a *audit) checkLists(ctx context.Context, lists []fsm.Record[namespace.ChildList]) error {
 	live := slices.DeleteFunc(slices.Clone(lists), func(list fsm.Record[namespace.ChildList]) bool { return list.Value.IsDropped })
@@ -109,13 +151,17 @@ func (a *audit) checkSubtrees(ctx context.Context, subtrees []fsm.Record[index.S
 	for _, record := range subtrees {
 		if node := index.DecodeKey(record.Key); record.Value.RefCount == 0 {
 			a.report.recordProblem(AwaitingReclaims, 1, "subtree %s", node)
+		} else if record.Value.IsDamaged {
+			if err := a.recordDamagedSubtree(ctx, node); err != nil {
+				return err
+			}
 		} else if record.Value.List == (core.RefID{}) {
 			a.report.recordProblem(OutboxRows, 1, "subtree %s awaits its child list", node)
 		}
 	}
 	lost, err := maintenance.FindLostLists(ctx, a.config.Router, subtrees)
-	for _, node := range lost {
-		a.report.recordProblem(DanglingLinks, 1, "subtree %s has lost its child list", node)
+	for _, record := range lost {
+		a.report.recordProblem(DanglingLinks, 1, "subtree %s has lost its child list", index.DecodeKey(record.Key))
 	}
 	return err
 }

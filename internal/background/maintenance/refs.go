@@ -41,10 +41,10 @@ func (s *Service) ReconcileRefs(ctx context.Context) error {
 	if err := s.config.Watermark.WaitUntilAbove(ctx, s.epochs.Now()); err != nil {
 		return err
 	}
-	if err := s.verifyTrees(ctx); err != nil {
+	if err := s.restoreRefs(ctx); err != nil {
 		return err
 	}
-	if err := s.restoreRefs(ctx); err != nil {
+	if err := s.restoreTrees(ctx); err != nil {
 		return err
 	}
 	// This comes second, because restoreRefs may restore the ref of a link that is deleted meanwhile.
@@ -59,19 +59,26 @@ func (s *Service) restoreRefs(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		missing, err := FindDanglingRefs(ctx, s.config.Router, ListLinkedRefs(links))
-		if err := cmp.Or(err, refuseTreeRefs(missing)); err != nil {
-			return err
-		}
 		sizes := map[core.Fingerprint]int64{}
 		for _, link := range links {
 			sizes[link.Value.Fingerprint] = link.Value.Size
 		}
-		if err := s.index.RestoreRefs(ctx, missing, sizes); err != nil {
+		if err := s.restoreDanglingRefs(ctx, ListLinkedRefs(links), sizes); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// restoreDanglingRefs needs the size of each content that refs name.
+func (s *Service) restoreDanglingRefs(ctx context.Context, refs []index.Ref, sizes map[core.Fingerprint]int64) error {
+	missing, err := FindDanglingRefs(ctx, s.config.Router, refs)
+	if err != nil {
+		return err
+	}
+	isSubtree := func(ref index.Ref) bool { return ref.IsSubtree }
+	subtreeRefs := slices.DeleteFunc(slices.Clone(missing), func(ref index.Ref) bool { return !ref.IsSubtree })
+	return cmp.Or(s.index.RestoreRefs(ctx, slices.DeleteFunc(missing, isSubtree), sizes), s.index.RestoreSubtreeRefs(ctx, subtreeRefs))
 }
 
 // releaseOrphanedRefs runs while reclamation is suspended, so a release removes no content yet. If a further

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
+	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/control"
@@ -45,6 +46,7 @@ type Config struct {
 	Content   *content.Service
 	Members   core.Membership
 	Repairer  *repair.Repairer
+	Trees     *trees.Coordinator
 	Watermark *watermark.Tracker
 	Logger    *slog.Logger
 	// ReclaimDelay is how long content without refs stays linkable, rounded up to whole epochs.

@@ -1,11 +1,8 @@
 package maintenance
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
@@ -15,12 +12,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
-
-// newTreeDamageError keeps reclamation suspended, because nothing restores a tree yet. See journal/tree-operations.md.
-func newTreeDamageError(format string, args ...any) error {
-	return fmt.Errorf("%w: a directory tree is incomplete, and cannot be restored: %s",
-		core.ErrInvalid, fmt.Sprintf(format, args...))
-}
 
 func isTreeRef(ref index.Ref) bool { return ref.IsSubtree || namespace.IsGroup(ref.Path) }
 
@@ -63,16 +54,16 @@ func ListChildRefs(lists []fsm.Record[namespace.ChildList]) (refs []index.Ref) {
 	return refs
 }
 
-// FindLostLists returns the nodes of those of subtrees whose registered list is dropped or gone.
+// FindLostLists returns those of subtrees whose registered list is dropped or gone.
 func FindLostLists(
 	ctx context.Context, router *routing.Router, subtrees []fsm.Record[index.Subtree],
-) (lost []core.Fingerprint, _ error) {
+) (lost []fsm.Record[index.Subtree], _ error) {
 	var calls []namespace.ListRefsCall
-	var nodes []core.Fingerprint
+	var registered []fsm.Record[index.Subtree]
 	for _, record := range subtrees {
 		if subtree := &record.Value; subtree.List != (core.RefID{}) {
 			calls = append(calls, namespace.ListRefsCall{Header: fsm.Header{Key: shard.Key(subtree.Group)}, Request: subtree.List})
-			nodes = append(nodes, index.DecodeKey(record.Key))
+			registered = append(registered, record)
 		}
 	}
 	namespace.NewClient(router).ReadLists(ctx, calls)
@@ -83,57 +74,32 @@ func FindLostLists(
 			return nil, call.Err
 		}
 		// The subtree may have been reclaimed since it was read.
-		current := index.NewClient(router).LookupSubtrees(ctx, nodes[position:position+1])[0]
+		current := index.NewClient(router).LookupSubtrees(ctx, []core.Fingerprint{index.DecodeKey(registered[position].Key)})[0]
 		if current.Err != nil && !errors.Is(current.Err, core.ErrContentMissing) {
 			return nil, current.Err
 		}
 		if current.Subtree.List == call.Request {
-			lost = append(lost, nodes[position])
+			lost = append(lost, registered[position])
 		}
 	}
 	return lost, nil
 }
 
-// verifyTrees requires that each hold and child list has its refs, and each subtree in use its list. restoreRefs covers
-// the links.
-func (s *Service) verifyTrees(ctx context.Context) error {
-	client := namespace.NewClient(s.config.Router)
-	for holds, err := range client.ScanHolds(ctx) {
-		if err := cmp.Or(err, s.verifyTreeRefs(ctx, ListHeldRefs(holds))); err != nil {
-			return err
+// FindDanglingGroupRefs is FindDanglingRefs for the holds and lists of group.
+func FindDanglingGroupRefs(ctx context.Context, router *routing.Router, group core.Path) ([]index.Ref, error) {
+	var refs []index.Ref
+	client := namespace.NewClient(router)
+	for holds, err := range client.ScanGroupHolds(ctx, group) {
+		if refs = append(refs, ListHeldRefs(holds)...); err != nil {
+			return nil, err
 		}
 	}
-	for lists, err := range client.ScanLists(ctx) {
-		if err := cmp.Or(err, s.verifyTreeRefs(ctx, ListChildRefs(lists))); err != nil {
-			return err
+	dangling, err := FindDanglingRefs(ctx, router, refs)
+	for lists, scanErr := range client.ScanGroupLists(ctx, group) {
+		if err = errors.Join(err, scanErr); err != nil || len(dangling) > 0 {
+			break
 		}
+		dangling, err = FindDanglingRefs(ctx, router, ListChildRefs(lists))
 	}
-	for subtrees, err := range s.index.ScanSubtrees(ctx) {
-		lost, findErr := FindLostLists(ctx, s.config.Router, subtrees)
-		if err := cmp.Or(err, findErr); err != nil {
-			return err
-		}
-		for _, subtree := range subtrees {
-			if subtree.Value.RefCount > 0 && subtree.Value.List == (core.RefID{}) {
-				lost = append(lost, index.DecodeKey(subtree.Key))
-			}
-		}
-		if len(lost) > 0 {
-			return newTreeDamageError("subtree %s has no child list", lost[0])
-		}
-	}
-	return nil
-}
-
-func (s *Service) verifyTreeRefs(ctx context.Context, refs []index.Ref) error {
-	dangling, err := FindDanglingRefs(ctx, s.config.Router, refs)
-	return cmp.Or(err, refuseTreeRefs(dangling))
-}
-
-// refuseTreeRefs returns an error if one of dangling belongs to a tree.
-func refuseTreeRefs(dangling []index.Ref) error {
-	if position := slices.IndexFunc(dangling, isTreeRef); position >= 0 {
-		return newTreeDamageError("the index lacks the ref of %q on %s", dangling[position].Path, dangling[position].Fingerprint)
-	}
-	return nil
+	return dangling, err
 }

@@ -63,9 +63,14 @@ func (s *Service) acquireChildRefs(ctx context.Context, rows []fsm.Record[namesp
 			children, childPositions = append(children, index.TreeAcquisition{Ref: ref}), append(childPositions, position)
 		}
 	}
-	for rank, isAcquired := range deliverToIndex(ctx, s, children, s.index.AcquireTreeRefs) {
-		if !isAcquired {
-			isDone[childPositions[rank]] = false
+	// A batch of rows can have over 100,000 refs, more than a few shards apply within the timeout of one delivery.
+	const refsPerShard = 1024
+	chunkSize := refsPerShard * max(s.config.Router.Map().EstimateCount(shard.Index), 4)
+	for start := 0; start < len(children); start += chunkSize {
+		for offset, isAcquired := range deliverToIndex(ctx, s, children[start:min(start+chunkSize, len(children))], s.index.AcquireTreeRefs) {
+			if !isAcquired {
+				isDone[childPositions[start+offset]] = false
+			}
 		}
 	}
 	return isDone

@@ -47,7 +47,7 @@ func newGateway(cluster *nodetest.Cluster) http.Handler {
 		S3: s3.NewHandler(s3.Config{Volume: node.Volume, Tokens: node.Mirror, Logger: logger}),
 		Admin: admin.NewHandler(admin.Config{
 			Operations: node, Control: node.Control, Mirror: node.Mirror, Router: node.Router,
-			Volume: node.Volume, Logger: logger,
+			Volume: node.Volume, Trees: node.Trees, Logger: logger,
 		}),
 		CheckReady: node.CheckReady, Registry: prometheus.NewRegistry(), Logger: logger,
 	})

@@ -17,7 +17,7 @@ import (
 
 func newFindCommand() *cli.Command {
 	return &cli.Command{
-		Name: "find", Usage: "list the paths and images that hold a content",
+		Name: "find", Usage: "list the paths, trees and images that hold a content",
 		Description: "It searches the token's prefixes. --json prints one object per line.",
 		Flags: []cli.Flag{
 			&cli.StringFlag{Name: "sha256", Required: true, Usage: "the content's SHA-256, as `HEX` or sha256:HEX"},
@@ -44,6 +44,9 @@ func printMatch(w io.Writer, match schema.Match) {
 	name := quoteUnprintable(match.Path)
 	if match.Repository != "" {
 		name = match.Repository + "@" + match.Digest
+	}
+	if match.Member != "" {
+		name += "\t" + quoteUnprintable(match.Member)
 	}
 	for _, tag := range match.Tags {
 		name += " " + match.Repository + ":" + tag

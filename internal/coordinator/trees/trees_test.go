@@ -14,10 +14,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/tree"
 	"github.com/wutong-build/dedupvol/internal/node"
-	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
-	"github.com/wutong-build/dedupvol/internal/storage/fsm"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 	"github.com/wutong-build/dedupvol/internal/testsupport/treetest"
 )
@@ -34,8 +31,13 @@ type fixture struct {
 }
 
 func runFixture(t *testing.T, test func(*testing.T, *fixture), options ...nodetest.Option) {
+	runWithNodes(t, 3, test, options...)
+}
+
+func runWithNodes(t *testing.T, nodeCount int, test func(*testing.T, *fixture), options ...nodetest.Option) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.Start(t, 3, append(options, func(config *node.Config) { config.EpochInterval = testEpochInterval })...)
+		setInterval := func(config *node.Config) { config.EpochInterval = testEpochInterval }
+		cluster := nodetest.Start(t, nodeCount, append([]nodetest.Option{setInterval}, options...)...)
 		test(t, &fixture{Cluster: cluster, t: t, node: cluster.Nodes[0], files: map[tree.Fingerprint][]byte{}})
 	})
 }
@@ -221,30 +223,26 @@ func TestTreesRequireVersion5(t *testing.T) {
 	}, nodetest.WithVersion(core.Version4))
 }
 
-func TestDamagedChildListsAreReportedAndNotReconciled(t *testing.T) {
+func TestAllLevelsOfADeletedTreeWaitForOneWatermark(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		saved := f.mustSaveTree("a", "first")
-		f.waitForEntries(treeEntryCount)
-		namespaceClient, indexClient := namespace.NewClient(f.node.Router), index.NewClient(f.node.Router)
-		root := indexClient.LookupSubtrees(t.Context(), []core.Fingerprint{saved.Fingerprint})[0]
-		require.NoError(t, root.Err)
-		header := fsm.Header{Key: shard.Key(root.Subtree.Group)}
-		require.NoError(t, f.node.Maintenance.ReconcileRefs(t.Context()))
-		requireFinding := func(expected string) {
-			report, err := f.node.Fsck.Run(t.Context(), false)
-			require.NoError(t, err)
-			require.Contains(t, fmt.Sprint(report.Problems["dangling_links"].Examples), expected)
-			require.ErrorContains(t, f.node.Maintenance.ReconcileRefs(t.Context()), "a directory tree is incomplete")
+		files := map[string]string{}
+		for position := range 300 {
+			files[fmt.Sprint(position)] = "same"
 		}
-		lists := []namespace.ListRefsCall{{Header: header, Request: root.Subtree.List}}
-		namespaceClient.ReadLists(t.Context(), lists)
-		own := lists[0].Response.Own[0]
-		require.Equal(t, []bool{true},
-			indexClient.ReleaseRefs(t.Context(), []index.Ref{{Fingerprint: own.Target.Fingerprint, ID: own.ID}}))
-		requireFinding(own.Target.Fingerprint.String())
-		require.Equal(t, []bool{true},
-			namespaceClient.DropLists(t.Context(), []namespace.DropCall{{Header: header, Request: root.Subtree.List}}))
-		requireFinding("has lost its child list")
+		saved, err := treetest.SaveFiles(t.Context(), f.node.Trees, "a", files)
+		require.NoError(t, err)
+		root, err := f.mustResolve("a").LoadRoot(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, 4, root.Level)
+		require.EqualValues(t, 300, saved.Tree.FileCount)
+		start := time.Now()
+		f.deletePath("a")
+		for f.countEntries() > 0 {
+			require.Less(t, time.Since(start), 7*time.Minute)
+			time.Sleep(20 * time.Second)
+		}
+	}, func(config *node.Config) {
+		config.EpochInterval, config.Maintenance.ReclaimDelay = 10*time.Second, 2*time.Minute
 	})
 }
 
@@ -275,4 +273,16 @@ func TestFencedCommandsRenewEvidenceThatLooksRecent(t *testing.T) {
 		_, err = f.copyTree("b", "c")
 		require.NoError(t, err)
 	}, func(config *node.Config) { config.Maintenance.ReclaimDelay = 12 * testEpochInterval })
+}
+
+func (f *fixture) mustResolve(path core.Path) *trees.Version {
+	version, err := f.node.Trees.ResolveTree(f.t.Context(), path)
+	require.NoError(f.t, err)
+	return version
+}
+
+func (f *fixture) countEntries() int64 {
+	report, err := f.node.Fsck.Run(f.t.Context(), false)
+	require.NoError(f.t, err)
+	return report.EntryCount
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
@@ -95,18 +94,11 @@ func handleMargins(machine *fsm.Machine, getTopology func() *redundancy.Topology
 	return collector.runCollections
 }
 
-// findExceptions counts a queued repair as one more lost blob. An exception that is not degraded thus has two of those,
-// and nothing is scanned for a single impaired node.
+// findExceptions scans the blobs of impaired only if the shard lists two of those nodes.
 func findExceptions(reader *fsm.Reader, start shard.Key, impaired []core.NodeID) marginPage {
 	impaired = slices.DeleteFunc(impaired, func(node core.NodeID) bool { return !ListsNode(reader, node) })
-	scanTable := func(table fsm.Table, weight int) weightedSource {
-		return weightedSource{reader.Scan(fsm.Row{Table: table, Key: start}), weight}
-	}
-	sources := []weightedSource{scanTable(degradedTable, fullMargin)}
-	if len(impaired) == 1 {
-		sources = append(sources, scanTable(repairTable, fullMargin))
-	} else if len(impaired) > 1 {
-		sources = append(sources, scanTable(repairTable, 1))
+	sources := []weightedSource{{reader.Scan(fsm.Row{Table: degradedTable, Key: start}), fullMargin}}
+	if len(impaired) >= fullMargin {
 		for _, node := range impaired {
 			sources = append(sources, weightedSource{scanNodeRowsFrom(reader, node, start), 1})
 		}
@@ -139,9 +131,6 @@ func isException(reader *fsm.Reader, key shard.Key, impaired []core.NodeID) bool
 		if slices.Contains(impaired, location.Node) {
 			toleratedCount--
 		}
-	}
-	if reader.Has(fsm.Row{Table: repairTable, Key: key}) {
-		toleratedCount--
 	}
 	return toleratedCount < 1
 }
@@ -205,9 +194,6 @@ func collectReport(ctx context.Context, leader *multiraft.Leader, impaired []cor
 		if report.Exceptions = append(report.Exceptions, call.Response.Exceptions...); len(report.Exceptions) > maxExceptionCount {
 			return MarginReport{Impaired: impaired}
 		}
-	}
-	if len(report.Exceptions) > 0 {
-		coverage.Mark("margin report has exceptions")
 	}
 	return report
 }

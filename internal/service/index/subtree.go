@@ -27,6 +27,9 @@ func handleSubtrees(machine *fsm.Machine) {
 	releaseSubtreeCommand.Handle(machine, applyReleaseSubtree)
 	reclaimSubtreeCommand.Handle(machine, applyReclaimSubtree)
 	renewSubtreeCommand.Handle(machine, applyRenewSubtree)
+	restoreSubtreeRefCommand.Handle(machine, applyRestoreSubtreeRef)
+	registerListCommand.Handle(machine, applyRegisterList)
+	unregisterListCommand.Handle(machine, applyUnregisterList)
 	subtreeQuery.Handle(machine, serveSubtree)
 	subtreeRefQuery.Handle(machine, serveSubtreeRef)
 }
@@ -40,16 +43,21 @@ func applyAcquireSubtree(tx *fsm.Transaction, key shard.Key, request *acquireSub
 	updateSubtree(tx, key, func(subtree *Subtree) {
 		subtree.RefCount++
 		subtree.Mark = max(subtree.Mark, request.Mark)
-		switch {
-		case request.List == core.RefID{}:
-		case subtree.List == core.RefID{}:
-			subtree.Group, subtree.List = request.Path, request.List
-		default:
-			coverage.Mark("surplus child list")
-			Drops.Enqueue(tx, key, request.List, &request.Path)
+		if request.List != (core.RefID{}) {
+			subtree.registerList(tx, key, listRegistration{request.Path, request.List})
 		}
 	})
 	return codec.Empty{}, nil
+}
+
+// registerList queues the drop of offered if s has a list.
+func (s *Subtree) registerList(tx *fsm.Transaction, key shard.Key, offered listRegistration) {
+	if s.List == (core.RefID{}) {
+		s.Group, s.List, s.IsDamaged = offered.Group, offered.List, false
+		return
+	}
+	coverage.Mark("surplus child list")
+	Drops.Enqueue(tx, key, offered.List, &offered.Group)
 }
 
 // findAcquireSubtreeResult is findAcquireResult for a subtree.

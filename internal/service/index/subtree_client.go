@@ -99,3 +99,17 @@ func (c *Client) ScanSubtreeRefs(ctx context.Context) iter.Seq2[[]Ref, error] {
 		}
 	}
 }
+
+// ListSubtreeRefs is ListRefs for all refs of one subtree.
+func (c *Client) ListSubtreeRefs(ctx context.Context, node core.Fingerprint) (refs []Ref, _ error) {
+	first := fsm.Row{Table: subtreeRefTable, Key: EncodeKey(node)}
+	for records, err := range fsm.ScanKey[subtreeRefValue](ctx, c.router, shard.Index, first) {
+		if err != nil {
+			return nil, err
+		}
+		for _, record := range records {
+			refs = append(refs, newSubtreeRef(record.Key, record.ID, record.Value.Path, record.Value.Epoch))
+		}
+	}
+	return refs, nil
+}

@@ -10,7 +10,7 @@ import (
 // This file declares what the package stores or sends for trees. See docs/internals/trees.md.
 
 //go:generate go tool msgp -file subtree_format.go -o subtree_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Subtree subtreeRefValue acquireSubtreeRequest
+//msgp:vartuple Subtree subtreeRefValue acquireSubtreeRequest listRegistration
 
 const (
 	// subtreeTable holds a Subtree.
@@ -34,6 +34,12 @@ var (
 	subtreeQuery          = fsm.NewQuery[codec.Empty, Subtree](shard.Index, 104).RequireVersion(core.Version5)
 	subtreeRefQuery       = fsm.NewQuery[core.RefID, refValue](shard.Index, 105).RequireVersion(core.Version5)
 
+	// These commands follow a forced recovery.
+	restoreSubtreeRefCommand = fsm.NewCommand[acquireSubtreeRequest, codec.Empty](shard.Index, 108).
+					RequireVersion(core.Version5)
+	registerListCommand   = fsm.NewCommand[listRegistration, codec.Empty](shard.Index, 109).RequireVersion(core.Version5)
+	unregisterListCommand = fsm.NewCommand[core.RefID, codec.Empty](shard.Index, 110).RequireVersion(core.Version5)
+
 	// Drops holds the group of each child list that is no longer needed, by fingerprint and list ID, until it is dropped.
 	Drops = fsm.NewOutbox[core.Path](shard.Index, dropTable)
 )
@@ -47,6 +53,8 @@ type Subtree struct {
 	Group core.Path
 	List  core.RefID
 	Mark  core.TreeMark
+	// IsDamaged means that a forced recovery has removed the list, and none has replaced it.
+	IsDamaged bool
 }
 
 type subtreeRefValue struct {
@@ -63,4 +71,9 @@ type acquireSubtreeRequest struct {
 	// List, if nonzero, is a child list in the group Path whose own refs the index has acknowledged.
 	List core.RefID
 	Mark core.TreeMark
+}
+
+type listRegistration struct {
+	Group core.Path
+	List  core.RefID
 }

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Subtree) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.RefCount)
 	o, err = z.ReleaseEpoch.MarshalMsg(o)
 	if err != nil {
@@ -32,6 +32,7 @@ func (z *Subtree) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Mark")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsDamaged)
 	return
 }
 
@@ -84,6 +85,14 @@ func (z *Subtree) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDamaged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -98,7 +107,7 @@ func (z *Subtree) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Subtree) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + z.ReleaseEpoch.Msgsize() + z.Group.Msgsize() + z.List.Msgsize() + z.Mark.Msgsize()
+	s = 1 + msgp.Int64Size + z.ReleaseEpoch.Msgsize() + z.Group.Msgsize() + z.List.Msgsize() + z.Mark.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -195,6 +204,67 @@ func (z *acquireSubtreeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *acquireSubtreeRequest) Msgsize() (s int) {
 	s = 1 + z.Ref.Msgsize() + z.Path.Msgsize() + msgp.BoolSize + z.List.Msgsize() + z.Mark.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *listRegistration) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o, err = z.List.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "List")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *listRegistration) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Group.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.List.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "List")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *listRegistration) Msgsize() (s int) {
+	s = 1 + z.Group.Msgsize() + z.List.Msgsize()
 	return
 }
 

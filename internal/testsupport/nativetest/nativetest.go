@@ -23,7 +23,7 @@ func Start(t testing.TB) (cluster *nodetest.Cluster, urls []string) {
 		server := httptest.NewServer(gateway.New(gateway.Config{
 			Native: native.NewHandler(access.NewGate(node.Volume, node.Mirror).WithTrees(node.Trees)), CheckReady: node.CheckReady,
 			Admin: admin.NewHandler(admin.Config{
-				Operations: node, Control: node.Control, Mirror: node.Mirror, Router: node.Router, Volume: node.Volume,
+				Operations: node, Control: node.Control, Mirror: node.Mirror, Router: node.Router, Volume: node.Volume, Trees: node.Trees,
 				Logger: logger,
 			}),
 			Registry: prometheus.NewRegistry(), Logger: logger,

@@ -187,6 +187,7 @@ func (s *simulation) runRound(disturb disturbance) {
 	retained.checkDeletes()
 	if s.mayHaveLostData {
 		s.growingPaths = nil
+		s.checkRecoveredTrees()
 		s.replacePaths() // All promises hold again, but the histories of the old paths have gaps.
 	}
 	s.checkHistory()

@@ -36,7 +36,27 @@ func (s *simulation) checkAllTrees() {
 			return s.callAnyNode(func(ctx context.Context, n *node.Node) error { return s.checkTree(ctx, n, path) })
 		})
 	}
-	s.waitUntil("the sums of the refs agree", func() error { return s.callAnyNode(checkRefSums) })
+	if !s.hasForcedRecovery { // That can offset the maintained sums for ever.
+		s.waitUntil("the sums of the refs agree", func() error { return s.callAnyNode(checkRefSums) })
+	}
+}
+
+// checkRecoveredTrees follows a forced recovery and the deletion of what fsck reported. The remaining trees must be
+// whole, and so must a save over each of them, whatever subtrees the recovery has left. The clients then get new paths.
+func (s *simulation) checkRecoveredTrees() {
+	if !s.isFinalized || len(s.treePaths) == 0 {
+		return
+	}
+	s.mayHaveLostData = false
+	defer func() { s.mayHaveLostData = true }()
+	s.checkAllTrees()
+	for _, path := range s.treePaths {
+		s.waitUntil("a tree is saved", func() error { return s.putTree(context.Background(), path, choose(s.treeVersions...)) })
+	}
+	s.checkAllTrees()
+	for position := range s.treePaths {
+		s.treePaths[position] += ".new"
+	}
 }
 
 // checkRefSums compares what the audits do: the sums that the commands maintain, and those of the rows.

@@ -45,9 +45,8 @@ type treeVersion struct {
 
 func (v *treeVersion) getRoot() *tree.Node { return v.nodes[len(v.nodes)-1] }
 
-// drawTreeWorkload omits the seeds that destroy a quorum, because reclamation cannot resume beside a damaged tree.
 func (s *simulation) drawTreeWorkload() {
-	if s.hasForcedRecovery || !drawBool(0.4) {
+	if !s.hasForcedRecovery && !drawBool(0.4) {
 		return
 	}
 	recordMark("seed with trees")
@@ -132,7 +131,7 @@ func (s *simulation) runTreeClients(ctx context.Context) {
 // runTreeOperation ignores the errors, since the history holds the outcomes.
 func (s *simulation) runTreeOperation(path core.Path) {
 	version := choose(s.treeVersions...)
-	switch draw := rand.IntN(15); {
+	switch draw := rand.IntN(16); {
 	case draw < 3:
 		_ = s.putTree(context.Background(), path, version)
 	case draw < 4: // The lists of one save become surplus.
@@ -150,6 +149,8 @@ func (s *simulation) runTreeOperation(path core.Path) {
 		_ = s.deleteFile(path)
 	case draw < 12:
 		_ = s.readTree(path, func() {})
+	case draw < 13:
+		s.restoreTree(path)
 	default:
 		s.reclaimDuringTreeRequests(path)
 	}
@@ -198,6 +199,36 @@ func (s *simulation) copyTree(source, path core.Path, pause func()) {
 		return err
 	})
 	s.logger.Info("copy of a tree", "at", coordinator.name, "source", source, "path", path, "error", err)
+}
+
+// restoreTree relinks the last trashed version of path, while that may be purged.
+func (s *simulation) restoreTree(path core.Path) {
+	var trashed core.File
+	err := choose(s.instances...).sendRequest(func(ctx context.Context, n *node.Node) (err error) {
+		trashed, err = n.Volume.StatTrashed(ctx, path, core.RefID{})
+		return err
+	})
+	if err != nil {
+		return
+	}
+	time.Sleep(choose(0, rand.N(4*s.tunables.EpochInterval)))
+	request, target := s.drawWrite(history.Put, path, trashed.Fingerprint)
+	finish := s.recorder.BeginOperation(request)
+	target.AcceptsTree = true
+	err = choose(s.instances...).callNodeWithTimeout(context.Background(), treeTimeout, func(ctx context.Context, n *node.Node) error {
+		start := time.Now()
+		result, err := n.Volume.Link(ctx, volume.NewRelink(target, trashed))
+		if s.checkTreeWrite(result.File, start, err); !errors.Is(err, core.ErrContentMissing) {
+			return err
+		}
+		if _, statErr := n.Volume.StatTrashed(ctx, path, trashed.Ref); statErr == nil {
+			s.reportLoss("a restore missed a member of a trashed tree: path %s: %v", path, err)
+		}
+		return err
+	})
+	if finish(classifyError(err), history.Value{}); err == nil {
+		recordMark("tree restored from the trash")
+	}
 }
 
 // checkTreeWrite checks an acknowledged link at once, before another write replaces it.

@@ -3,10 +3,13 @@ package treetest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
@@ -20,6 +23,37 @@ const Owner = "token"
 
 // maxRoundCount bounds the requests that answer missing content.
 const maxRoundCount = 8
+
+// Build returns the nodes of a tree with a fanout of 4. files maps each name in the root directory to its content.
+func Build(files map[string]string) (nodes []*tree.Node, _ error) {
+	builder := tree.NewBuilder(func(built *tree.Node) error {
+		nodes = append(nodes, built)
+		return nil
+	})
+	builder.SetFanout(4, 1)
+	err := builder.Add(tree.Entry{Type: tree.Directory})
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		data := []byte(files[name])
+		err = cmp.Or(err, builder.Add(tree.Entry{Path: name, Type: tree.File, Size: int64(len(data)), Fingerprint: sha256.Sum256(data)}))
+	}
+	_, finishErr := builder.Finish(nil)
+	return nodes, cmp.Or(err, finishErr)
+}
+
+// SaveFiles saves the result of Build at path, with that as its base.
+func SaveFiles(ctx context.Context, coordinator *trees.Coordinator, path core.Path, files map[string]string) (core.File, error) {
+	nodes, err := Build(files)
+	if err != nil {
+		return core.File{}, err
+	}
+	bodies := map[tree.Fingerprint][]byte{}
+	for _, content := range files {
+		bodies[sha256.Sum256([]byte(content))] = []byte(content)
+	}
+	save := Save{Target: volume.Target{Path: path}, BasePath: path, Nodes: nodes, MayLink: true}
+	save.ReadFile = func(fingerprint tree.Fingerprint) []byte { return bodies[fingerprint] }
+	return save.Run(ctx, coordinator)
+}
 
 // Save is one save of a tree.
 type Save struct {

@@ -48,6 +48,8 @@ const (
 	BlobMatch = "blob"
 	// TrashMatch is a file or an image in the trash.
 	TrashMatch = "trash"
+	// TreeMatch is a directory tree.
+	TreeMatch = "tree"
 )
 
 // Match is a path, an image or a repository that holds a content.
@@ -58,6 +60,8 @@ type Match struct {
 	Digest     string    `json:"digest,omitempty"`
 	Tags       []string  `json:"tags,omitempty"`
 	Modified   time.Time `json:"modified"`
+	// Member is the path of the file within a tree. It is empty if the content is a node of the tree.
+	Member string `json:"member,omitempty"`
 }
 
 // SortMatches orders files by path, and then images by repository and digest. It removes duplicates.
@@ -69,7 +73,7 @@ func SortMatches(matches []Match) []Match {
 func compareMatches(a, b Match) int {
 	return cmp.Or(
 		cmp.Compare(a.Repository, b.Repository), cmp.Compare(a.Path, b.Path),
-		cmp.Compare(a.Digest, b.Digest), cmp.Compare(a.Kind, b.Kind),
+		cmp.Compare(a.Digest, b.Digest), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Member, b.Member),
 	)
 }
 

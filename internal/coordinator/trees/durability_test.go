@@ -1,0 +1,133 @@
+package trees_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/testsupport/treetest"
+)
+
+func withDefaultEpochs(config *node.Config) { config.EpochInterval = 10 * time.Second }
+
+func (f *fixture) lookUpContent(content string) index.Entry {
+	entry, err := index.NewClient(f.node.Router).Lookup(f.t.Context(), sha256.Sum256([]byte(content)))
+	require.NoError(f.t, err)
+	return entry
+}
+
+func (f *fixture) findNodeIndex(id core.NodeID) int {
+	return slices.IndexFunc(f.Nodes, func(member *node.Node) bool { return member != nil && member.ID() == id })
+}
+
+// byteCounter counts the bytes of peer calls.
+type byteCounter struct {
+	rpc.Transport
+	count *atomic.Int64
+}
+
+func (c byteCounter) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
+	response, err := c.Transport.Call(ctx, address, request)
+	c.count.Add(int64(len(request) + len(response)))
+	return response, err
+}
+
+func (f *fixture) countProposals() (count int64) {
+	for _, member := range f.Nodes {
+		if member != nil {
+			count += member.Shards.CountWork().Proposals
+		}
+	}
+	return count
+}
+
+func TestWorkOfASaveFollowsItsChangeWhileAHostIsDown(t *testing.T) {
+	byteCount := new(atomic.Int64)
+	runWithNodes(t, 8, func(t *testing.T, f *fixture) {
+		files := map[string]string{}
+		for position := range 1000 {
+			files[fmt.Sprint(position)] = fmt.Sprint("file ", position)
+		}
+		measureSave := func() (peerByteCount int64) {
+			before := byteCount.Load()
+			_, err := treetest.SaveFiles(t.Context(), f.node.Trees, "a", files)
+			require.NoError(t, err)
+			return byteCount.Load() - before
+		}
+		time.Sleep(time.Minute) // The balancer adds the voters.
+		firstByteCount := measureSave()
+		mark := f.mustResolve("a").File.Tree.Mark
+		require.Equal(t, core.NewTreeMark(mark.GetGeneration(), true), mark)
+		f.StopNode(7)
+		time.Sleep(30 * time.Second)
+
+		before := f.countProposals()
+		require.Less(t, measureSave(), firstByteCount/50, "unchanged")
+		time.Sleep(5 * time.Second)
+		require.Less(t, f.countProposals()-before, int64(10))
+		files["500"] = "changed"
+		require.Less(t, measureSave(), firstByteCount/20)
+	}, withDefaultEpochs, func(config *node.Config) { config.Transport = byteCounter{config.Transport, byteCount} })
+}
+
+func TestMarkedTreeAsksForAFileWhoseHostsAreDown(t *testing.T) {
+	runWithNodes(t, 9, func(t *testing.T, f *fixture) {
+		time.Sleep(2 * time.Minute) // The balancer adds the voters.
+		saved := f.mustSaveTree("a", "first")
+		require.Equal(t, core.NewTreeMark(saved.Tree.Mark.GetGeneration(), true), saved.Tree.Mark)
+		f.mustSaveTree("a", "first") // The node now has a report without exceptions.
+		var stopped []core.NodeID
+		for _, replica := range f.lookUpContent("first").Replicas {
+			if replica.Node != f.node.ID() && len(stopped) < 2 {
+				f.StopNode(f.findNodeIndex(replica.Node))
+				stopped = append(stopped, replica.Node)
+			}
+		}
+		time.Sleep(20 * time.Second)
+		f.mustSaveTree("a", "first")
+		replicas := slices.DeleteFunc(f.lookUpContent("first").Replicas, func(replica core.Location) bool {
+			return slices.Contains(stopped, replica.Node)
+		})
+		require.GreaterOrEqual(t, len(replicas), 2)
+	}, withDefaultEpochs)
+}
+
+func (f *fixture) deleteBlobs(fingerprint core.Fingerprint) {
+	entry, err := index.NewClient(f.node.Router).Lookup(f.t.Context(), fingerprint)
+	require.NoError(f.t, err)
+	for _, replica := range entry.Replicas {
+		require.NoError(f.t, f.Nodes[f.findNodeIndex(replica.Node)].Blobs.Delete([]blob.Key{{Fingerprint: fingerprint, ID: replica.Blob}}))
+	}
+}
+
+func TestSaveRestoresALostFileThatFsckNames(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.mustSaveTree("a", "first")
+		f.mustSaveTree("b", "second")
+		f.waitForEntries(treeEntryCount + 4)
+		f.deleteBlobs(sha256.Sum256([]byte("file 03")))
+		report, err := f.node.Fsck.Run(t.Context(), false)
+		require.NoError(t, err)
+		prefix := fmt.Sprintf("SHA-256 %x, path ", sha256.Sum256([]byte("file 03")))
+		require.ElementsMatch(t, []string{prefix + `"a", member "03" of the tree`, prefix + `"b", member "03" of the tree`},
+			report.Problems["lost_entries"].Examples)
+		_, err = f.copyTree("a", "c")
+		require.ErrorIs(t, err, core.ErrCorrupt)
+
+		f.openedCount = 0
+		f.mustSaveTree("a", "first")
+		require.Equal(t, 1, f.openedCount)
+		f.waitForEntries(treeEntryCount + 4)
+	})
+}
