@@ -126,7 +126,9 @@ func (s *simulation) checkTree(ctx context.Context, n *node.Node, path core.Path
 	c := &treeCheck{s, n, index.NewClient(n.Router), namespace.NewClient(n.Router), file}
 	version := s.treesByRoot[file.Fingerprint]
 	contents := listTreeContents(version)
-	for position, answer := range c.index.LookupEach(ctx, contents) {
+	entries := c.index.LookupEach(ctx, contents)
+	defer c.checkMark(ctx, contents, entries)
+	for position, answer := range entries {
 		if errors.Is(answer.Err, core.ErrContentMissing) {
 			c.reportIfLinked(ctx, "a member of a tree has no entry: %s", contents[position])
 		}

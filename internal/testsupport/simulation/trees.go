@@ -124,6 +124,9 @@ func (s *simulation) runTreeClients(ctx context.Context) {
 	}
 	for core.Sleep(ctx, monitorInterval) {
 		s.startTreeCheck(choose(s.treePaths...))
+		if drawBool(0.3) {
+			s.startCheck(s.checkHolds)
+		}
 	}
 	clients.Wait()
 }
@@ -131,7 +134,7 @@ func (s *simulation) runTreeClients(ctx context.Context) {
 // runTreeOperation ignores the errors, since the history holds the outcomes.
 func (s *simulation) runTreeOperation(path core.Path) {
 	version := choose(s.treeVersions...)
-	switch draw := rand.IntN(16); {
+	switch draw := rand.IntN(18); {
 	case draw < 3:
 		_ = s.putTree(context.Background(), path, version)
 	case draw < 4: // The lists of one save become surplus.
@@ -151,6 +154,10 @@ func (s *simulation) runTreeOperation(path core.Path) {
 		_ = s.readTree(path, func() {})
 	case draw < 13:
 		s.restoreTree(path)
+	case draw < 14:
+		s.checkSharedRoot()
+	case draw < 15:
+		s.checkAccess(path, version)
 	default:
 		s.reclaimDuringTreeRequests(path)
 	}

@@ -28,6 +28,8 @@ var (
 	stallPatch string
 	//go:embed patches/retention.patch
 	retentionPatch string
+	//go:embed patches/subtrees.patch
+	subtreePatch string
 	//go:embed patches/overload.patch
 	overloadPatch string
 	// Each section of these files breaks the product in one way, which some seed must catch.
@@ -63,7 +65,7 @@ func listMutations() (parsed []mutation) {
 }
 
 func listHunks(withMutations bool) []overlay.Hunk {
-	hunks := overlay.ParsePatch(runtimePatch + stallPatch + retentionPatch + overloadPatch)
+	hunks := overlay.ParsePatch(runtimePatch + stallPatch + retentionPatch + subtreePatch + overloadPatch)
 	if withMutations {
 		for _, mutation := range listMutations() {
 			hunks = append(hunks, mutation.hunks...)

@@ -1,0 +1,151 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/background/maintenance"
+	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/tree"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/service/fence"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/testsupport/treetest"
+)
+
+// These checks verify the premises of the protocol of trees directly. A false one loses a file only in a rare race.
+
+// checkHolds requires that the resolver finds each hold, and that the index has its ref unless that is queued.
+func (s *simulation) checkHolds(ctx context.Context, n *node.Node) error {
+	refs, err := listHeldRefs(ctx, n)
+	if err != nil || len(refs) == 0 {
+		return err
+	}
+	isQueued := map[core.RefID]bool{}
+	for rows, err := range namespace.TreeAcquisitions.ScanShards(ctx, n.Router) {
+		for _, row := range rows {
+			isQueued[row.ID] = true
+		}
+		if err != nil {
+			return err
+		}
+	}
+	unresolved := fence.Select(refs, namespace.RefResolver.Inspect(ctx, n.Router, index.ListRefItems(refs)), fence.Absent)
+	missing, err := index.NewClient(n.Router).FindMissingRefs(ctx, slices.DeleteFunc(refs, func(ref index.Ref) bool { return isQueued[ref.ID] }))
+	if err != nil || len(unresolved)+len(missing) == 0 {
+		return err
+	}
+	remaining, err := listHeldRefs(ctx, n)
+	for _, ref := range remaining {
+		if slices.Contains(unresolved, ref) {
+			s.reportLoss("the resolver does not find a hold: %s", ref.Fingerprint)
+		} else if slices.Contains(missing, ref) {
+			s.reportLoss("a hold has neither a ref nor a queued acquisition: %s", ref.Fingerprint)
+		}
+	}
+	return err
+}
+
+func listHeldRefs(ctx context.Context, n *node.Node) (refs []index.Ref, _ error) {
+	for holds, err := range namespace.NewClient(n.Router).ScanHolds(ctx) {
+		if refs = append(refs, maintenance.ListHeldRefs(holds)...); err != nil {
+			return nil, err
+		}
+	}
+	return refs, nil
+}
+
+// checkMark requires that each content below a mark is listed with the full margin, or reported as an exception.
+func (c *treeCheck) checkMark(ctx context.Context, contents []core.Fingerprint, entries []index.Answer) {
+	position := slices.IndexFunc(entries, func(answer index.Answer) bool {
+		return answer.Err == nil && answer.Entry.ToContent(core.Fingerprint{}).GetScheme().ParityCount < 2
+	})
+	if mark := c.file.Tree.Mark; position < 0 || c.hasForcedRecovery || mark != core.NewTreeMark(mark.GetGeneration(), true) {
+		return
+	}
+	start := time.Now()
+	core.Sleep(ctx, c.tunables.EpochInterval)
+	report, err := c.index.GetMarginReport(ctx, nil)
+	if err != nil || !report.IsComplete || report.Age > time.Since(start) || slices.Contains(report.Exceptions, contents[position]) {
+		return
+	}
+	current, err := c.index.Lookup(ctx, contents[position])
+	if err == nil && slices.Equal(current.ListLocations(), entries[position].Entry.ListLocations()) {
+		c.reportIfLinked(ctx, "a content below a mark lacks the full margin, and is no exception: %s", contents[position])
+	}
+}
+
+// checkSharedRoot deletes a tree whose root is also the first leaf of another. The evidence from a read of its link must
+// outlast that link, since the leaf's last ref will raise no epoch.
+func (s *simulation) checkSharedRoot() {
+	entries := []tree.Entry{{Type: tree.Directory}}
+	for range treeFanout {
+		entries = append(entries, tree.Entry{Path: s.allocateName("directory"), Type: tree.Directory})
+	}
+	slices.SortFunc(entries, func(a, b tree.Entry) int { return tree.ComparePaths(a.Path, b.Path) })
+	larger, smaller := core.Path(treePrefix+s.allocateName("larger")), core.Path(s.allocateName("smaller"))
+	check := func(ctx context.Context, n *node.Node) error {
+		defer n.Volume.Delete(ctx, volume.DeleteRequest{Path: larger}) //nolint:errcheck // The end of the seed deletes it.
+		_, largerErr := s.drawTreeSave(volume.Target{Path: larger}, "", s.buildTree(entries).nodes).Run(ctx, n.Trees)
+		_, err := s.drawTreeSave(volume.Target{Path: smaller}, "", s.buildTree(entries[:treeFanout]).nodes).Run(ctx, n.Trees)
+		if err = errors.Join(err, largerErr); err != nil {
+			return err
+		}
+		core.Sleep(ctx, 2*s.tunables.EpochInterval)
+		read, err := namespace.NewClient(n.Router).Resolve(ctx, smaller)
+		if err != nil {
+			return err
+		}
+		if err := n.Volume.Delete(ctx, volume.DeleteRequest{Path: smaller}); err != nil {
+			return err
+		}
+		return s.checkReleaseEpoch(ctx, n, &read)
+	}
+	_ = choose(s.instances...).callNodeWithTimeout(context.Background(), treeTimeout, check)
+}
+
+func (s *simulation) checkReleaseEpoch(ctx context.Context, n *node.Node, read *namespace.Resolution) error {
+	client, root := index.NewClient(n.Router), read.File.Fingerprint
+	if err := n.Trees.WaitForRefs(ctx); err != nil {
+		return err
+	}
+	isDeletedLink := func(ref index.Ref) bool { return ref.ID == read.File.Ref }
+	for hasRef := true; hasRef; core.Sleep(ctx, monitorInterval) {
+		refs, err := client.ListSubtreeRefs(ctx, root)
+		if err != nil {
+			return err
+		}
+		hasRef = slices.ContainsFunc(refs, isDeletedLink)
+	}
+	answer := client.LookupSubtrees(ctx, []core.Fingerprint{root})[0]
+	if answer.Err == nil && answer.Subtree.ReleaseEpoch < read.TreeEpoch {
+		s.reportLoss("a subtree has release epoch %d after its link was read in %d", answer.Subtree.ReleaseEpoch, read.TreeEpoch)
+	}
+	return answer.Err
+}
+
+// checkAccess requires that a lease without a base can name no stored file or subtree by its hash.
+func (s *simulation) checkAccess(path core.Path, version *treeVersion) {
+	_ = choose(s.instances...).sendRequest(func(ctx context.Context, n *node.Node) error {
+		lease, err := n.Trees.OpenLease(ctx, trees.LeaseRequest{Owner: treetest.Owner, Path: path})
+		if err != nil {
+			return err
+		}
+		defer lease.Close(ctx) // After a failure the lease expires.
+		root := version.getRoot()
+		request := trees.StageRequest{Nodes: choose(version.nodes, []*tree.Node{root}), Proven: map[tree.Fingerprint]bool{}}
+		for _, built := range version.nodes {
+			request.Proven[built.Fingerprint] = true
+		}
+		missing, err := lease.Stage(ctx, request)
+		if err == nil && root.TotalSize > 0 && !slices.Contains(missing.Nodes, root.Summary) {
+			s.reportViolation("a lease without the link grant has staged a tree by its hashes: root %s", root.Fingerprint)
+		}
+		return err
+	})
+}
