@@ -86,7 +86,7 @@ func startConfiguredHarness(t *testing.T, seed uint64, config testcluster.Config
 	cluster.WaitForStatus(hasVoterCount(min(len(cluster.Nodes), maxVoterCount)))
 	load := workload.Start(t, workload.Config{
 		Endpoints: cluster.ListEndpoints(), Seed: seed, Delay: *loadDelay, LogDirectory: cluster.Directory,
-		ChecksCopies: true,
+		ChecksCopies: true, ChecksTrees: true,
 	})
 	load.WaitForWrites(50)
 	return &harness{Cluster: cluster, t: t, random: rand.New(rand.NewPCG(seed, 1<<32)), load: load}

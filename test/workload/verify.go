@@ -51,6 +51,9 @@ func (w *Workload) Verify() {
 	require.NoError(t, testcluster.RunParallel(len(images), 8, func(index int) error {
 		return w.registry.verifyImage(ctx, images[index])
 	}))
+	if w.trees != nil {
+		w.trees.verifyTrees()
+	}
 	t.Logf("events: %v", w.GetCounts())
 
 	start = time.Now()

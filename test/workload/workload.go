@@ -38,6 +38,8 @@ type Config struct {
 	LogDirectory string
 	// ChecksCopies adds copies onto themselves, moves and refused keyed copies. Releases up to format 3 fail them.
 	ChecksCopies bool
+	// ChecksTrees adds directory trees, which need cluster version 5, with a retention rule and a trash.
+	ChecksTrees bool
 }
 
 // Workload is a running load and its record.
@@ -54,6 +56,7 @@ type Workload struct {
 	log            *operationLog
 	registry       *registry
 	s3             *s3Driver
+	trees          *treeLoad // nil without ChecksTrees
 }
 
 // Start starts the workers.
@@ -71,6 +74,10 @@ func Start(t testing.TB, config Config) *Workload {
 	}
 	if config.ChecksCopies {
 		steps = append(steps, w.checkCopy)
+	}
+	if config.ChecksTrees {
+		w.trees = w.newTreeLoad()
+		steps = append(steps, w.trees.runOperation, w.trees.runOperation)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
