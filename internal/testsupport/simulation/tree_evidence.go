@@ -20,10 +20,12 @@ import (
 
 // These checks verify the premises of the protocol of trees directly. A false one loses a file only in a rare race.
 
-// checkHolds requires that the resolver finds each hold, and that the index has its ref unless that is queued.
+// checkHolds requires that the resolver finds each hold, and that the index has its ref unless that is queued. No list
+// may have borrowed from one that is queued.
 func (s *simulation) checkHolds(ctx context.Context, n *node.Node) error {
 	refs, err := listHeldRefs(ctx, n)
-	if err != nil || len(refs) == 0 {
+	lenderHolds, lenderErr := listLenderHolds(ctx, n)
+	if err = errors.Join(err, lenderErr); err != nil {
 		return err
 	}
 	isQueued := map[core.RefID]bool{}
@@ -34,6 +36,9 @@ func (s *simulation) checkHolds(ctx context.Context, n *node.Node) error {
 		if err != nil {
 			return err
 		}
+	}
+	if slices.ContainsFunc(lenderHolds, func(id core.RefID) bool { return isQueued[id] }) {
+		s.reportLoss("a child list has borrowed a ref that the index may lack")
 	}
 	unresolved := fence.Select(refs, namespace.RefResolver.Inspect(ctx, n.Router, index.ListRefItems(refs)), fence.Absent)
 	missing, err := index.NewClient(n.Router).FindMissingRefs(ctx, slices.DeleteFunc(refs, func(ref index.Ref) bool { return isQueued[ref.ID] }))
@@ -58,6 +63,21 @@ func listHeldRefs(ctx context.Context, n *node.Node) (refs []index.Ref, _ error)
 		}
 	}
 	return refs, nil
+}
+
+// listLenderHolds returns the ID of the acquisition of each list that has lent a ref.
+func listLenderHolds(ctx context.Context, n *node.Node) (holds []core.RefID, _ error) {
+	for lists, err := range namespace.NewClient(n.Router).ScanLists(ctx) {
+		for _, list := range lists {
+			if slices.ContainsFunc(list.Value.Refs, func(ref namespace.OwnRef) bool { return ref.UseCount > 1 }) {
+				holds = append(holds, list.Value.Hold)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return holds, nil
 }
 
 // checkMark requires that each content below a mark is listed with the full margin, or reported as an exception.

@@ -135,8 +135,14 @@ func (s *simulation) runTreeClients(ctx context.Context) {
 func (s *simulation) runTreeOperation(path core.Path) {
 	version := choose(s.treeVersions...)
 	switch draw := rand.IntN(18); {
-	case draw < 3:
+	case draw < 2:
 		_ = s.putTree(context.Background(), path, version)
+	case draw < 3: // The second save finds the lists of its base still queued.
+		for range 2 {
+			version = s.buildTree(s.changeFiles(version.entries, 1))
+			_ = s.putTreeWithBase(context.Background(), path, path, version)
+		}
+		_ = s.callAnyNode(s.checkHolds)
 	case draw < 4: // The lists of one save become surplus.
 		var saves sync.WaitGroup
 		version = s.buildTree(s.changeFiles(version.entries, 2))
@@ -147,7 +153,7 @@ func (s *simulation) runTreeOperation(path core.Path) {
 	case draw < 5:
 		s.abandonTree(path, version)
 	case draw < 7:
-		s.copyTree(choose(s.treePaths...), path, func() {})
+		s.copyTree(context.Background(), choose(s.treePaths...), path)
 	case draw < 10:
 		_ = s.deleteFile(path)
 	case draw < 12:
@@ -164,23 +170,17 @@ func (s *simulation) runTreeOperation(path core.Path) {
 }
 
 func (s *simulation) putTree(ctx context.Context, path core.Path, version *treeVersion) error {
-	return s.putTreeWithBase(ctx, path, choose(path, path, choose(s.treePaths...)), version, func() {})
+	return s.putTreeWithBase(ctx, path, choose(path, path, choose(s.treePaths...)), version)
 }
 
-// putTreeWithBase calls pause before each upload.
 func (s *simulation) putTreeWithBase(
-	ctx context.Context, path, basePath core.Path, version *treeVersion, pause func(),
+	ctx context.Context, path, basePath core.Path, version *treeVersion,
 ) error {
 	request, target := s.drawWrite(history.Put, path, core.Fingerprint(version.getRoot().Fingerprint))
 	finish, coordinator := s.recorder.BeginOperation(request), choose(s.instances...)
 	err := coordinator.callNodeWithTimeout(ctx, treeTimeout, func(ctx context.Context, n *node.Node) error {
 		start := time.Now()
-		save := s.drawTreeSave(target, basePath, version.nodes)
-		save.ReadFile = func(fingerprint tree.Fingerprint) []byte {
-			pause()
-			return s.readContent(fingerprint)
-		}
-		file, err := save.Run(ctx, n.Trees)
+		file, err := s.drawTreeSave(target, basePath, version.nodes).Run(ctx, n.Trees)
 		s.checkTreeWrite(file, start, err)
 		return err
 	})
@@ -189,14 +189,22 @@ func (s *simulation) putTreeWithBase(
 	return err
 }
 
-// copyTree calls pause after each read of source.
-func (s *simulation) copyTree(source, path core.Path, pause func()) {
+// addTreePause returns a context that calls pause before the command of a tree that skippedCount others precede, once it has
+// its evidence. See simulate/patches/subtrees.patch.
+func addTreePause(skippedCount int, pause func()) context.Context {
+	return context.WithValue(context.Background(), "pause of a tree", func() { //nolint:revive,staticcheck // A patch has no type.
+		if skippedCount--; skippedCount == -1 {
+			pause()
+		}
+	})
+}
+
+func (s *simulation) copyTree(ctx context.Context, source, path core.Path) {
 	coordinator := choose(s.instances...)
-	err := coordinator.callNodeWithTimeout(context.Background(), treeTimeout, func(ctx context.Context, n *node.Node) error {
+	err := coordinator.callNodeWithTimeout(ctx, treeTimeout, func(ctx context.Context, n *node.Node) error {
 		request, finish := s.beginCopy(path)
 		start := time.Now()
 		result, err := n.Volume.Copy(ctx, source, func(read core.File) (volume.Target, error) {
-			pause()
 			target, err := request.ChooseTarget(read)
 			target.AcceptsTree = true
 			return target, err
@@ -339,7 +347,7 @@ func (s *simulation) reclaimDuringTreeRequests(path core.Path) {
 		time.Sleep(rand.N(2 * s.tunables.EpochInterval))
 	}
 	var running sync.WaitGroup
-	running.Go(func() { s.copyTree(path, choose(s.treePaths...), choose(pause, pauseBriefly)) })
+	running.Go(func() { s.copyTree(addTreePause(0, choose(pause, pauseBriefly)), path, choose(s.treePaths...)) })
 	if drawBool(0.3) {
 		running.Go(func() { _ = s.readTree(path, pause) })
 	}
@@ -350,8 +358,8 @@ func (s *simulation) reclaimDuringTreeRequests(path core.Path) {
 	}
 	// An upload stalls after the save has gathered the evidence for all else, and no base keeps that.
 	uploadSlowly := func() {
-		version, pauseUpload := s.buildTree(s.changeFiles(base.entries, 1)), choose(pause, sync.OnceFunc(pauseBriefly))
-		_ = s.putTreeWithBase(context.Background(), choose(s.treePaths...), treePrefix+"absent", version, pauseUpload)
+		version, ctx := s.buildTree(s.changeFiles(base.entries, 1)), addTreePause(choose(0, 1, 1), choose(pause, pause, pauseBriefly))
+		_ = s.putTreeWithBase(ctx, choose(s.treePaths...), treePrefix+"absent", version)
 	}
 	running.Go(uploadSlowly)
 	time.Sleep(drawDuration(10*time.Millisecond, 300*time.Millisecond))
@@ -365,4 +373,4 @@ func (s *simulation) reclaimDuringTreeRequests(path core.Path) {
 }
 
 // maxTreeSaveSteps covers the calls of a typical save of a tree.
-const maxTreeSaveSteps = 60
+const maxTreeSaveSteps = 30
