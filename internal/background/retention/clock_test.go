@@ -54,9 +54,9 @@ func TestUncertainTimeOfAWriteOnlyKeepsMore(t *testing.T) {
 // shard are correct.
 func TestSlowReaderRecordsAReadAfterTheAnswerOfASlowShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		zones := map[string]string{"host-0": "a", "host-1": "b", "host-2": "c", "host-3": "c"} // for three voters
 		cluster, offsets := startWithClockOffsets(t, 4, func(config *node.Config) {
-			config.Balance.SplitRows, config.Zone = 16, zones[config.Host]
+			nodetest.AssignUnevenZones(config)
+			config.Balance.SplitRows = 16
 		})
 		reader, keepLastRead := cluster.Nodes[3], volume.KeepLastRead(t.Context())
 		rule := core.Policy{MaxAge: 10 * time.Minute, IsSinceRead: true}

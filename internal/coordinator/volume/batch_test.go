@@ -22,6 +22,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
@@ -287,8 +288,8 @@ func TestConcurrentReadsAndDeletesShareTheirCalls(t *testing.T) {
 		}
 		requests.Wait()
 		c.Logf("calls for %d requests: %d", 3*len(paths), callCount.Load())
-		require.Less(c, callCount.Load(), int64(len(paths)))
-	}, func(config *node.Config) { config.Transport = callCounter{config.Transport, &callCount} })
+		require.Less(c, callCount.Load(), int64(len(paths)), "with one witness for each read")
+	}, nodetest.AssignUnevenZones, func(config *node.Config) { config.Transport = callCounter{config.Transport, &callCount} })
 }
 
 func TestCanceledSaveLeavesItsBatchAndWritesNoLink(t *testing.T) {
