@@ -15,6 +15,9 @@ import (
 // reportTimeoutTicks is how long one round of the handshake waits for a silent node.
 const reportTimeoutTicks = 10
 
+// maxLearnerRepeats bounds the rounds that a learner discards. A change that it has not heard of may have made it a voter.
+const maxLearnerRepeats = 3
+
 // reportMethod needs no nonce: the transport pairs each response with its call, so every report
 // was made after the caller started.
 var reportMethod = rpc.NewMethod[reportRequest, report]("shard.report")
@@ -214,6 +217,18 @@ func (r *replica) startHandshake() {
 	})
 }
 
+// mayRepeatHandshake lets a learner wait for the report of a busy leader, which it would depose by an abstainTerm above
+// all reported terms.
+func (r *replica) mayRepeatHandshake(collected *survey, abstainTerm uint64) bool {
+	for _, received := range collected.reports {
+		if received.Term >= abstainTerm {
+			return false
+		}
+	}
+	own, _ := collected.descriptor.FindReplicaByID(r.state.Self)
+	return !collected.descriptor.IsVoter(own) && r.recovery.repeatCount < maxLearnerRepeats
+}
+
 func (r *replica) finishHandshake(collected *survey) {
 	r.recovery.isProbing, r.recovery.awaited = false, nil
 	computed := collected.computeBounds(r.state.Self)
@@ -223,6 +238,8 @@ func (r *replica) finishHandshake(collected *survey) {
 		if r.recovery.phase == awaitingReports || !r.hasRequiredLog() && r.leaderID == 0 {
 			r.recovery.awaited = computed.awaited
 		}
+	case r.recovery.phase == awaitingReports && r.mayRepeatHandshake(collected, computed.abstainTerm):
+		r.recovery.repeatCount++
 	case r.recovery.phase == awaitingReports:
 		r.recovery = recovery{
 			phase: catchingUp, abstainTerm: computed.abstainTerm, required: computed.required,

@@ -36,6 +36,8 @@ type recovery struct {
 	// awaited lists the nodes whose silence holds up the handshake.
 	awaited   []core.NodeID
 	isProbing bool
+	// repeatCount counts the rounds that mayRepeatHandshake has discarded.
+	repeatCount int
 }
 
 // canLead reports whether the replica may ask for votes.
