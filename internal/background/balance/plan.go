@@ -60,6 +60,8 @@ type planInput struct {
 	// mayRebalance is false while those counts may be out of date.
 	mayRebalance   bool
 	isLearnerStuck bool
+	// isSurplus means that the shard should leave a crowded node without a delay (surplus.go).
+	isSurplus bool
 	// hasNewLag means that all voters were current less than maxLagWait ago.
 	hasNewLag bool
 	// avoided is the node of the last stuck learner.
@@ -131,9 +133,13 @@ func (p *planInput) planAction() action {
 		return action{}
 	case countFunc(voters, p.isAvailable) < len(voters):
 		return action{operation: wait}
-	case hasCandidate && p.isImprovement(voters, candidate):
-		return action{operation: addLearner, node: candidate.ID, isOptional: p.destination == nil}
-	case p.rings != nil && countFunc(voters, p.isInGroup) == len(voters):
+	}
+	if hasCandidate {
+		if candidate = p.chooseReplacement(voters, candidate); p.isImprovement(voters, candidate) {
+			return action{operation: addLearner, node: candidate.ID, isOptional: p.destination == nil}
+		}
+	}
+	if p.rings != nil && countFunc(voters, p.isInGroup) == len(voters) {
 		if next, isPlanned := p.planRelocation(voters); isPlanned {
 			return next
 		}
@@ -246,11 +252,16 @@ func (p *planInput) getLoad(member core.Member) int {
 // the other voters that run, because a move within a host needs a joint configuration. A relocation reaches the
 // leader's zone last, because a candidate there may displace the leader.
 func (p *planInput) chooseCandidate(kept, voters []core.Member) (core.Member, bool) {
+	return p.chooseCandidateFunc(kept, voters, func(core.Member) bool { return true })
+}
+
+// chooseCandidateFunc is chooseCandidate among the members that isEligible accepts.
+func (p *planInput) chooseCandidateFunc(kept, voters []core.Member, isEligible func(core.Member) bool) (core.Member, bool) {
 	running := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return !p.isAvailable(voter) })
 	var candidates []core.Member
 	for _, member := range p.members {
 		hasSpace := !member.Space.IsReserveLow || len(voters) == 1 // One voter cannot even delete.
-		if member.AcceptsReplicas() && hasSpace && countSameHost(kept, member) == 0 {
+		if member.AcceptsReplicas() && hasSpace && isEligible(member) && countSameHost(kept, member) == 0 {
 			candidates = append(candidates, member)
 		}
 	}

@@ -27,6 +27,8 @@ type mirrorSummary struct {
 	// leaderCounts is indexed by IsBusy. Busy shards spread among themselves, so that idle ones cannot
 	// crowd them onto one node.
 	leaderCounts map[bool]map[core.NodeID]int
+	// isSurplus is the result of findSurplusShards.
+	isSurplus map[shard.ID]bool
 }
 
 // summaryCache shares one summary among a node's tasks, because it takes a pass over all shards.
@@ -61,8 +63,12 @@ func newMirrorSummary(members []core.Member, directory []control.DirectoryEntry)
 	for _, member := range members {
 		s.members[member.ID] = member
 	}
+	shardIDs := make(map[core.NodeID][]shard.ID, len(members))
 	for index := range directory {
 		entry := &directory[index]
+		for _, replica := range entry.Descriptor.Replicas {
+			shardIDs[replica.Node] = append(shardIDs[replica.Node], entry.Descriptor.ID)
+		}
 		s.entries[entry.Descriptor.ID] = entry
 		s.shardCounts[entry.Descriptor.Kind]++
 		s.busyCounts[entry.Descriptor.Kind] += toInt(entry.IsBusy)
@@ -75,6 +81,7 @@ func newMirrorSummary(members []core.Member, directory []control.DirectoryEntry)
 			addReplicas(s.movingCounts[true], entry, toInt(entry.IsBusy))
 		}
 	}
+	s.isSurplus = findSurplusShards(members, shardIDs)
 	return s
 }
 

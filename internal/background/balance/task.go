@@ -155,7 +155,9 @@ func (t *task) computeMoveDelay(current *planInput, next action, shardCount int)
 	if t.pendingMove = next; !next.isOptional {
 		return 0
 	}
-	if isNew {
+	if next.operation == addLearner && current.isSurplus {
+		t.moveAt = time.Now()
+	} else if isNew {
 		t.moveAt = time.Now().Add(rand.N(current.computeMoveWindow(next, shardCount)))
 	}
 	return max(time.Until(t.moveAt), time.Until(t.backoffEnd))
@@ -178,6 +180,7 @@ func (t *task) buildPlanInput(ctx context.Context, summary *mirrorSummary) (*pla
 		descriptor: descriptor, leader: status.Leader, largeClusterHosts: t.LargeClusterHosts,
 		members: summary.members, rings: summary.rings, destination: t.destination, isCurrent: map[core.NodeID]bool{},
 		mayRebalance: (isPublished || t.destination != nil) && !status.IsFrozen, allowsEvenVoters: t.balancer.allowsEvenVoters(),
+		isSurplus: summary.isSurplus[descriptor.ID],
 		isLearnerStuck: descriptor.CountVoters() < len(descriptor.Replicas) &&
 			time.Since(t.changedAt) > t.LearnerTimeout,
 	}
