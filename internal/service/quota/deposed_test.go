@@ -32,7 +32,7 @@ func TestDeposedLeaderReleasesNoBytesOfASave(t *testing.T) {
 			_, isReplica := keys.FindReplica(member.ID())
 			return !isReplica
 		})]
-		router := routing.NewRouter(poller.Endpoint, &routing.Map{}) // The directory does not tell it of the new leader.
+		router := poller.Router.WithMap(&routing.Map{}) // The directory does not tell it of the new leader.
 		router.Map().Update(keys)
 		guard := quota.NewGuard(router, listTeamQuota)
 		reservation, err := guard.Reserve(t.Context(), quota.Charge{Path: "team/first", Size: 60})

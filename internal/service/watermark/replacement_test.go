@@ -17,7 +17,7 @@ func TestWatermarkIsForgottenWhenItsCollectorIsReplaced(t *testing.T) {
 		member, shards := nodetest.Start(t, 3).Nodes[0], &routing.Map{}
 		collector, _ := member.Router.Map().Lookup(shard.Namespace, "")
 		shards.Update(collector)
-		tracker := watermark.NewTracker(routing.NewRouter(member.Endpoint, shards), watermark.MaxLag)
+		tracker := watermark.NewTracker(member.Router.WithMap(shards), watermark.MaxLag)
 		epoch := member.Endpoint.Epochs().Now()
 		require.NoError(t, tracker.WaitUntilAbove(t.Context(), epoch))
 

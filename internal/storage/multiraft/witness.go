@@ -1,6 +1,17 @@
 package multiraft
 
-import "github.com/wutong-build/dedupvol/internal/storage/routing"
+import (
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// reportWitnessTerm is reportTerm for the local replica of a shard, if there is one.
+func (s *Store) reportWitnessTerm(id shard.ID, generation uint64) *routing.TermReport {
+	if r := s.findReplica(id); r != nil {
+		return r.reportTerm(r.view.Load(), generation)
+	}
+	return nil
+}
 
 // reportTerm returns nil unless the replica is a voter at generation that remembers all its votes. The witnesses of a
 // joint descriptor would be a majority only of its new configuration.

@@ -20,10 +20,7 @@ import (
 func (c *testCluster) suspendLeader(beforeSuspension func(*replica)) (router *routing.Router, resume func()) {
 	time.Sleep(3 * time.Second)
 	const readerNode core.NodeID = 101
-	leader, router := c.stores[1].listReplicas()[0], routing.NewRouter(
-		c.attachRouter(readerNode).Endpoint(),
-		&routing.Map{},
-	)
+	leader, router := c.stores[1].listReplicas()[0], c.attachRouter(readerNode).WithMap(&routing.Map{})
 	router.Map().Update(leader.view.Load().state.Descriptor)
 	router.Map().PresumeLeader(&leader.view.Load().state.Descriptor, 1)
 	resumed := make(chan struct{})

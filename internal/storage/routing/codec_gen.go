@@ -4,6 +4,7 @@ package routing
 
 import (
 	"github.com/tinylib/msgp/msgp"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -931,6 +932,150 @@ func (z *TermReport) Msgsize() (s int) {
 	s = 1 + z.Replica.Msgsize() + msgp.Uint64Size + z.Sender.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Vector {
 		s += z.Vector[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WitnessChain) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Router.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Router")
+		return
+	}
+	o = msgp.AppendUint64(o, z.ID)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Remaining)))
+	for za0001 := range z.Remaining {
+		o, err = z.Remaining[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Remaining", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reports)))
+	for za0002 := range z.Reports {
+		o, err = z.Reports[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reports", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WitnessChain) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Router.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Router")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Shard.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Remaining")
+			return
+		}
+		if cap(z.Remaining) >= int(zb0002) {
+			z.Remaining = (z.Remaining)[:zb0002]
+		} else {
+			z.Remaining = make([]core.NodeID, zb0002)
+		}
+		for za0001 := range z.Remaining {
+			bts, err = z.Remaining[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Remaining", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reports")
+			return
+		}
+		if cap(z.Reports) >= int(zb0003) {
+			z.Reports = (z.Reports)[:zb0003]
+		} else {
+			z.Reports = make([]TermReport, zb0003)
+		}
+		for za0002 := range z.Reports {
+			bts, err = z.Reports[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reports", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WitnessChain) Msgsize() (s int) {
+	s = 1 + z.Router.Msgsize() + msgp.Uint64Size + z.Shard.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Remaining {
+		s += z.Remaining[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Reports {
+		s += z.Reports[za0002].Msgsize()
 	}
 	return
 }

@@ -10,7 +10,7 @@ import (
 
 // This file declares everything that the package stores or sends.
 
-//msgp:vartuple Request Operation TaskOrigin Response Result WriteTime TermReport
+//msgp:vartuple Request Operation TaskOrigin Response Result WriteTime TermReport WitnessChain
 
 // Request carries operations with one code to a shard's leader. With none, it asks who leads.
 type Request struct {
@@ -101,4 +101,17 @@ type TermReport struct {
 	Term    uint64
 	Sender  rpc.Process
 	Vector  []rpc.Process
+}
+
+// WitnessChain collects the terms of several voters for one query (witness_chain.go).
+type WitnessChain struct {
+	// Router awaits the chain under ID.
+	Router core.NodeID
+	ID     uint64
+	Shard  shard.ID
+	// Generation is Request.WitnessGeneration.
+	Generation uint64
+	// Remaining lists the witnesses after the receiver.
+	Remaining []core.NodeID
+	Reports   []TermReport
 }

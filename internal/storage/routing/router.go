@@ -35,6 +35,7 @@ var errNoLeader = errors.New("no replica accepts requests as the leader")
 type Router struct {
 	endpoint   *rpc.Endpoint
 	shards     *Map
+	chains     *chainTable
 	estimate   atomic.Pointer[shard.TimeSample]
 	congestion congestionMeter
 
@@ -42,9 +43,14 @@ type Router struct {
 	watches map[watchedLeader]*leaderWatch
 }
 
-// NewRouter returns a router that reads and updates shards.
+// NewRouter returns a router that reads and updates shards. An endpoint can have only one.
 func NewRouter(endpoint *rpc.Endpoint, shards *Map) *Router {
-	return &Router{endpoint: endpoint, shards: shards, watches: map[watchedLeader]*leaderWatch{}}
+	return (&Router{endpoint: endpoint, chains: newChainTable(endpoint)}).WithMap(shards)
+}
+
+// WithMap returns a router on the same endpoint that reads and updates shards.
+func (r *Router) WithMap(shards *Map) *Router {
+	return &Router{endpoint: r.endpoint, chains: r.chains, shards: shards, watches: map[watchedLeader]*leaderWatch{}}
 }
 
 // Endpoint returns the endpoint that the router calls through.
@@ -203,6 +209,7 @@ func (r *Router) sendAttempt(
 		round = r.startWitnessRound(ctx, target, leader)
 	}
 	if round != nil {
+		defer r.endWitnessRound(round)
 		sent.WitnessGeneration = target.descriptor.Generation
 	}
 	received, err := ExecuteMethod.Call(ctx, r.endpoint, leader, sent)
@@ -229,7 +236,7 @@ func (r *Router) sendAttempt(
 	}
 	r.followRedirect(target, received)
 	r.RecordEstimate(received, start)
-	if received.Term != nil && !r.confirmTerm(round, received.Term) {
+	if received.Term != nil && !r.confirmTerm(round, received.Term, time.Since(start)) {
 		target.readIndexEnd.Store(new(time.Now().Add(readIndexPeriod)))
 		return calls, errUnconfirmedTerm
 	}

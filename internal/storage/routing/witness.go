@@ -1,10 +1,13 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -33,7 +36,11 @@ var errUnconfirmedTerm = errors.New("no majority has confirmed the leader's term
 type witnessRound struct {
 	witnesses []shard.Replica
 	reports   chan *TermReport
+	chainIDs  []uint64
 }
+
+// chainLength selects the variant of an experiment: calls if it is zero, and otherwise chains of that length.
+var chainLength, _ = strconv.Atoi(cmp.Or(os.Getenv("DEDUPVOL_CHAIN_LENGTH"), "8"))
 
 // selectWitnesses returns the voters that form a majority with leader. It prefers the caller's own node, and
 // avoids impaired ones.
@@ -63,17 +70,29 @@ func (r *Router) startWitnessRound(ctx context.Context, target *route, leader co
 	}
 	witnesses := selectWitnesses(&target.descriptor, leader, r.endpoint)
 	round := &witnessRound{witnesses: witnesses, reports: make(chan *TermReport, len(witnesses))}
-	for _, witness := range witnesses {
-		if witness.Node == self {
-			round.reports <- r.requestTerm(ctx, target, witness)
-		} else {
-			go func() {
-				core.GrowStack()
-				round.reports <- r.requestTerm(ctx, target, witness)
-			}()
+	if len(witnesses) > 0 && witnesses[0].Node == self {
+		round.reports <- r.requestTerm(ctx, target, witnesses[0])
+		witnesses = witnesses[1:]
+	}
+	if chainLength > 0 && r.endpoint.Versions().IsActive(core.Version5) {
+		for part := range slices.Chunk(witnesses, chainLength) {
+			round.chainIDs = append(round.chainIDs, r.chains.startChain(&target.descriptor, part, round.reports))
 		}
+		return round
+	}
+	for _, witness := range witnesses {
+		go func() {
+			core.GrowStack()
+			round.reports <- r.requestTerm(ctx, target, witness)
+		}()
 	}
 	return round
+}
+
+func (r *Router) endWitnessRound(round *witnessRound) {
+	for _, id := range round.chainIDs {
+		r.chains.takeChain(id)
+	}
 }
 
 func (r *Router) requestTerm(ctx context.Context, target *route, witness shard.Replica) *TermReport {
@@ -88,10 +107,10 @@ func (r *Router) requestTerm(ctx context.Context, target *route, witness shard.R
 
 // confirmTerm reports whether all witnesses of round are in the term of leader, and no report is from a
 // process that another report shows to be superseded.
-func (r *Router) confirmTerm(round *witnessRound, leader *TermReport) bool {
+func (r *Router) confirmTerm(round *witnessRound, leader *TermReport, leaderLatency time.Duration) bool {
 	var timeout <-chan time.Time
 	if len(round.reports) < len(round.witnesses) {
-		timeout = time.After(WitnessTimeout)
+		timeout = time.After(WitnessTimeout + leaderLatency)
 	}
 	reports := append(make([]*TermReport, 0, 3), leader)
 	for range round.witnesses {
