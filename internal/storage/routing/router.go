@@ -209,7 +209,7 @@ func (r *Router) sendAttempt(
 		round = r.startWitnessRound(ctx, target, leader)
 	}
 	if round != nil {
-		defer r.endWitnessRound(round)
+		defer r.chains.takeChain(round.chainID)
 		sent.WitnessGeneration = target.descriptor.Generation
 	}
 	received, err := ExecuteMethod.Call(ctx, r.endpoint, leader, sent)

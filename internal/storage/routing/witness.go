@@ -1,13 +1,10 @@
 package routing
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -24,7 +21,8 @@ import (
 // After any doubt, the router repeats the query with ReadIndex.
 
 const (
-	// WitnessTimeout is how long a router waits for its witnesses after the leader has answered.
+	// WitnessTimeout is how long a router waits for its witnesses after the leader has answered, beyond the latency of that
+	// answer. A chain of three witnesses takes two round trips.
 	WitnessTimeout = 20 * time.Millisecond
 	// readIndexPeriod is how long a router uses ReadIndex for a shard after its witnesses have failed.
 	readIndexPeriod = 5 * time.Second
@@ -36,11 +34,9 @@ var errUnconfirmedTerm = errors.New("no majority has confirmed the leader's term
 type witnessRound struct {
 	witnesses []shard.Replica
 	reports   chan *TermReport
-	chainIDs  []uint64
+	// chainID is zero if no chain was started (witness_chain.go).
+	chainID uint64
 }
-
-// chainLength selects the variant of an experiment: calls if it is zero, and otherwise chains of that length.
-var chainLength, _ = strconv.Atoi(cmp.Or(os.Getenv("DEDUPVOL_CHAIN_LENGTH"), "8"))
 
 // selectWitnesses returns the voters that form a majority with leader. It prefers the caller's own node, and
 // avoids impaired ones.
@@ -74,10 +70,8 @@ func (r *Router) startWitnessRound(ctx context.Context, target *route, leader co
 		round.reports <- r.requestTerm(ctx, target, witnesses[0])
 		witnesses = witnesses[1:]
 	}
-	if chainLength > 0 && r.endpoint.Versions().IsActive(core.Version5) {
-		for part := range slices.Chunk(witnesses, chainLength) {
-			round.chainIDs = append(round.chainIDs, r.chains.startChain(&target.descriptor, part, round.reports))
-		}
+	if len(witnesses) > 0 && r.endpoint.Versions().IsActive(core.Version5) {
+		round.chainID = r.chains.startChain(&target.descriptor, witnesses, round.reports)
 		return round
 	}
 	for _, witness := range witnesses {
@@ -87,12 +81,6 @@ func (r *Router) startWitnessRound(ctx context.Context, target *route, leader co
 		}()
 	}
 	return round
-}
-
-func (r *Router) endWitnessRound(round *witnessRound) {
-	for _, id := range round.chainIDs {
-		r.chains.takeChain(id)
-	}
 }
 
 func (r *Router) requestTerm(ctx context.Context, target *route, witness shard.Replica) *TermReport {
