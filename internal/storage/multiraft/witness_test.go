@@ -104,3 +104,48 @@ func TestSilentWitnessDelaysOneRead(t *testing.T) {
 		require.Equal(c, routing.WitnessTimeout, time.Since(start))
 	})
 }
+
+func TestOneWitnessOfAChainRefutesADeposedLeader(t *testing.T) {
+	runCluster(t, 5, 5, func(c *testCluster) {
+		router, resume := c.suspendLeader(func(*replica) {})
+		defer resume()
+		for node := core.NodeID(3); node <= 5; node++ { // Node 2 stays in the old term.
+			c.setLinkBlocked(2, node, true)
+		}
+		c.incrementCounter("a", 1)
+		for range 20 { // The witnesses and their order are random.
+			descriptor := c.stores[1].listReplicas()[0].view.Load().state.Descriptor
+			router = router.WithMap(&routing.Map{})
+			router.Map().Update(descriptor)
+			router.Map().PresumeLeader(&descriptor, 1)
+			_, err := c.readWithinTimeout(router, "a")
+			require.ErrorIs(c, err, core.ErrUnavailable)
+		}
+	})
+}
+
+// messageReplayer answers each message for a router with the first one, as a network that repeats frames might.
+type messageReplayer struct {
+	rpc.Handler
+	first []byte
+}
+
+func (r *messageReplayer) ServeMessage(message []byte) {
+	if r.first == nil {
+		r.first = message
+	}
+	r.Handler.ServeMessage(r.first)
+}
+
+func TestReplyOfAnEarlierChainIsNotCounted(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.incrementCounter("a", 1)
+		router, resume := c.suspendLeader(func(*replica) {})
+		defer resume()
+		c.network.Attach(router.Endpoint().Self().String(), &messageReplayer{Handler: router.Endpoint()})
+		_, err := c.readWithinTimeout(router, "a")
+		require.NoError(c, err)
+		_, err = c.readWithinTimeout(router, "a")
+		require.ErrorIs(c, err, core.ErrUnavailable)
+	})
+}
