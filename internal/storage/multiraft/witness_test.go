@@ -101,7 +101,7 @@ func TestSilentWitnessDelaysOneRead(t *testing.T) {
 		for range 100 {
 			c.requireCounter("a", 1)
 		}
-		require.Equal(c, routing.WitnessTimeout, time.Since(start))
+		require.Equal(c, rpc.SuspicionDelay, time.Since(start))
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -35,12 +34,11 @@ type route struct {
 	leader     atomic.Uint64
 	// leaderTerm is the highest term for which a replica has named a leader.
 	leaderTerm atomic.Uint64
-	// readIndexEnd, if not nil, is the time until which queries use no witnesses.
-	readIndexEnd atomic.Pointer[time.Time]
 	// leaderTime, if not nil, is the last response.LeaderTime.
-	leaderTime    atomic.Pointer[WriteTime]
-	followerReads followerReads
-	window        window
+	leaderTime     atomic.Pointer[WriteTime]
+	followerReads  followerReads
+	witnessHistory witnessHistory
+	window         window
 }
 
 func (r *route) getLeader() core.NodeID { return core.NodeID(r.leader.Load()) }

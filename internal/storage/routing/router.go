@@ -236,8 +236,7 @@ func (r *Router) sendAttempt(
 	}
 	r.followRedirect(target, received)
 	r.RecordEstimate(received, start)
-	if received.Term != nil && !r.confirmTerm(round, received.Term, time.Since(start)) {
-		target.readIndexEnd.Store(new(time.Now().Add(readIndexPeriod)))
+	if received.Term != nil && !r.confirmTerm(round, received.Term) {
 		return calls, errUnconfirmedTerm
 	}
 	target.followerReads.recordAnswer(received)

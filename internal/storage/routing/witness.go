@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -21,11 +22,12 @@ import (
 // After any doubt, the router repeats the query with ReadIndex.
 
 const (
-	// WitnessTimeout is how long a router waits for its witnesses after the leader has answered, beyond the latency of that
-	// answer. A chain of three witnesses takes two round trips.
-	WitnessTimeout = 20 * time.Millisecond
-	// readIndexPeriod is how long a router uses ReadIndex for a shard after its witnesses have failed.
-	readIndexPeriod = 5 * time.Second
+	// A router uses ReadIndex for a shard for shortReadIndexPeriod after its witnesses have failed. That costs over twice
+	// the frames, and a busy cluster has a late witness in every few dozen rounds. So only a second failure within
+	// recurrenceRoundCount rounds, as a dead witness causes, starts longReadIndexPeriod.
+	shortReadIndexPeriod = 200 * time.Millisecond
+	longReadIndexPeriod  = 5 * time.Second
+	recurrenceRoundCount = 8
 )
 
 var errUnconfirmedTerm = errors.New("no majority has confirmed the leader's term")
@@ -33,9 +35,39 @@ var errUnconfirmedTerm = errors.New("no majority has confirmed the leader's term
 // witnessRound is the requests to the witnesses of one attempt. A nil report stands for a failed call.
 type witnessRound struct {
 	witnesses []shard.Replica
+	history   *witnessHistory
 	reports   chan *TermReport
 	// chainID is zero if no chain was started (witness_chain.go).
 	chainID uint64
+}
+
+// witnessHistory decides when the queries of a route use ReadIndex. It is safe for concurrent use.
+type witnessHistory struct {
+	mu           sync.Mutex
+	readIndexEnd time.Time
+	// remainingRoundCount is the number of further successes after which the last failure is forgotten.
+	remainingRoundCount int
+}
+
+func (h *witnessHistory) requiresReadIndex() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return time.Now().Before(h.readIndexEnd)
+}
+
+// recordRound counts the failures of concurrent rounds as one.
+func (h *witnessHistory) recordRound(isConfirmed bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if isConfirmed {
+		h.remainingRoundCount = max(h.remainingRoundCount-1, 0)
+	} else if now := time.Now(); !now.Before(h.readIndexEnd) {
+		period := shortReadIndexPeriod
+		if h.remainingRoundCount > 0 {
+			period = longReadIndexPeriod
+		}
+		h.readIndexEnd, h.remainingRoundCount = now.Add(period), recurrenceRoundCount
+	}
 }
 
 // selectWitnesses returns the voters that form a majority with leader. It prefers the caller's own node, and
@@ -61,11 +93,11 @@ func selectWitnesses(d *shard.Descriptor, leader core.NodeID, caller *rpc.Endpoi
 // round trip too, and is shared by more queries.
 func (r *Router) startWitnessRound(ctx context.Context, target *route, leader core.NodeID) *witnessRound {
 	self := r.endpoint.Self()
-	if end := target.readIndexEnd.Load(); leader == self || end != nil && time.Now().Before(*end) {
+	if leader == self || target.witnessHistory.requiresReadIndex() {
 		return nil
 	}
 	witnesses := selectWitnesses(&target.descriptor, leader, r.endpoint)
-	round := &witnessRound{witnesses: witnesses, reports: make(chan *TermReport, len(witnesses))}
+	round := &witnessRound{witnesses: witnesses, history: &target.witnessHistory, reports: make(chan *TermReport, len(witnesses))}
 	if len(witnesses) > 0 && witnesses[0].Node == self {
 		round.reports <- r.requestTerm(ctx, target, witnesses[0])
 		witnesses = witnesses[1:]
@@ -94,11 +126,12 @@ func (r *Router) requestTerm(ctx context.Context, target *route, witness shard.R
 }
 
 // confirmTerm reports whether all witnesses of round are in the term of leader, and no report is from a
-// process that another report shows to be superseded.
-func (r *Router) confirmTerm(round *witnessRound, leader *TermReport, leaderLatency time.Duration) bool {
+// process that another report shows to be superseded. It waits for as long as a call may take without being late.
+func (r *Router) confirmTerm(round *witnessRound, leader *TermReport) (isConfirmed bool) {
+	defer func() { round.history.recordRound(isConfirmed) }()
 	var timeout <-chan time.Time
 	if len(round.reports) < len(round.witnesses) {
-		timeout = time.After(WitnessTimeout + leaderLatency)
+		timeout = time.After(r.endpoint.Silence().GetSuspicionDelay())
 	}
 	reports := append(make([]*TermReport, 0, 3), leader)
 	for range round.witnesses {
