@@ -63,7 +63,7 @@ type File struct {
 	HasCreation bool
 	// Tree is nil unless the path names a directory tree. Fingerprint and Size are then those of its root node.
 	Tree *Tree
-	// ReplicaHint lists replicas that a small content had when the file was saved. It requires Version5.
+	// ReplicaHint lists replicas that a small content had when the file was saved. It requires Version5. Listings omit it.
 	ReplicaHint []Location
 
 	// Clock is that of the shard whose stat or listing has returned the file, or else nil.

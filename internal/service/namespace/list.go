@@ -275,7 +275,9 @@ func serveList(_ context.Context, reader *fsm.Reader, start shard.Key, request *
 				break
 			}
 			responseSize += len(row.Key) + len(value)
-			if page.Files = append(page.Files, decodeLink(reader, row.Key, value)); !isBelowLimit() {
+			file := decodeLink(reader, row.Key, value)
+			file.ReplicaHint = nil
+			if page.Files = append(page.Files, file); !isBelowLimit() {
 				break
 			}
 		}
