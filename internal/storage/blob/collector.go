@@ -22,6 +22,8 @@ const (
 	// occupy less than 1.1 times their size. See journal/erasure-in-place.md.
 	maxStoreSlackRatio   = 0.025
 	minSegmentSlackRatio = 0.02
+	// maxBusyCopyRatio bounds the bytes that a compaction copies for each byte that it frees, while small blobs arrive.
+	maxBusyCopyRatio = 2
 )
 
 // collector frees the space of the deleted records in the extents of one mount.
@@ -56,6 +58,18 @@ func (u extentUsage) hasExcessSlack() bool {
 	return float64(u.SlackBytes) > minSegmentSlackRatio*float64(u.LiveBytes)
 }
 
+// isCheapToCompact replaces all other rules for a segment while defersCompaction holds.
+func isCheapToCompact(_ uint64, u extentUsage) bool {
+	return u.GarbageBytes > u.QueuedBytes || u.LiveBytes <= maxBusyCopyRatio*u.SlackBytes
+}
+
+// defersCompaction reports whether small blobs are arriving, and space is not scarce. Holes free most of the space of
+// deleted blobs anyway, and their neighbors are often deleted soon after. See journal/deferred-compaction.md.
+func (m *mount) defersCompaction() bool {
+	last := m.lastAppend.Load()
+	return last != nil && time.Since(*last) < m.config.Epochs.Interval() && m.mounts.hasHeadroom(0, moveHeadroomPercent)
+}
+
 func (c *collector) run(ctx context.Context) {
 	core.Notify(c.mount.garbageAdded)
 	for {
@@ -65,8 +79,9 @@ func (c *collector) run(ctx context.Context) {
 		case <-c.mount.garbageAdded:
 		}
 		for delay, isFinished := c.delay, false; !isFinished && core.Sleep(ctx, delay); {
-			start, mayHaveSkipped := time.Now(), len(c.mount.listStalledExtents()) > 0
-			compactedCount, err := c.collectGarbage(ctx)
+			start, isDeferring := time.Now(), c.mount.defersCompaction()
+			mayHaveSkipped := isDeferring || len(c.mount.listStalledExtents()) > 0
+			compactedCount, err := c.collectGarbage(ctx, isDeferring)
 			switch {
 			case err != nil && ctx.Err() == nil:
 				c.mount.config.Logger.Warn("erasure or compaction failed", "directory", c.mount.directory, "error", err)
@@ -84,15 +99,18 @@ func (c *collector) run(ctx context.Context) {
 
 // collectGarbage runs one round of compaction and erasure, and returns the number of removed extents.
 // A round copies at most maxOutputSize, so a backlog of copying delays no erasure.
-func (c *collector) collectGarbage(ctx context.Context) (removedCount int, err error) {
-	isOnDisk := c.mount.disk != nil
-	removedCount, compactionErr := c.compactExtents(ctx, c.owner.needsCompaction)
+func (c *collector) collectGarbage(ctx context.Context, isDeferring bool) (removedCount int, err error) {
+	isOnDisk, needsCompaction := c.mount.disk != nil, c.owner.needsCompaction
+	if isDeferring {
+		needsCompaction = isCheapToCompact
+	}
+	removedCount, compactionErr := c.compactExtents(ctx, needsCompaction)
 	stalled := slices.Concat(c.mount.listStalledExtents(), c.slowExtents)
 	erasureErr := c.eraseExtents(ctx, c.catalog.listExtents(c.mount.id, func(extent uint64, usage extentUsage) bool {
 		// Erasing a segment that awaits compaction is wasted work, unless a full disk prevents compaction.
 		// So does a stalled read, or on a disk one corrupt record.
 		mayFail := isOnDisk || compactionErr != nil || slices.Contains(stalled, extent)
-		return usage.QueuedBytes > 0 && (mayFail || !c.owner.needsCompaction(extent, usage))
+		return usage.QueuedBytes > 0 && (mayFail || !needsCompaction(extent, usage))
 	}))
 	// Slow segments can fail every round, so a stalled read does not keep the slack of the others.
 	hasFailed := erasureErr != nil || compactionErr != nil && !errors.Is(compactionErr, errStalled)
@@ -104,7 +122,7 @@ func (c *collector) collectGarbage(ctx context.Context) (removedCount int, err e
 	for _, id := range c.catalog.listUsedDisks() {
 		contentBytes -= c.catalog.getDiskTotals(id).ContentBytes
 	}
-	hasExcessSlack := float64(totals.SlackBytes) > maxStoreSlackRatio*float64(contentBytes)
+	hasExcessSlack := !isDeferring && float64(totals.SlackBytes) > maxStoreSlackRatio*float64(contentBytes)
 	removedCount, err = c.compactExtents(ctx, func(_ uint64, usage extentUsage) bool {
 		return usage.awaitsCompression() || hasExcessSlack && usage.hasExcessSlack()
 	})

@@ -101,12 +101,19 @@ func (c *collector) zeroRecords(e *erasure) (err error) {
 			return err
 		}
 	}
-	for index, deleted := range e.records {
-		span := deleted.getSpan()
-		if span.Size = min(span.Size, end-span.Offset); span.Size > 0 {
-			if e.holeBytes[index], err = zeroSpan(e.file, span); err != nil {
-				return err
-			}
+	// Adjacent records become one hole, which also frees the disk blocks that they share.
+	for first, next := 0, 0; first < len(e.records); first = next {
+		for next++; next < len(e.records) && e.records[next].getSpan().Offset == e.records[next-1].getEnd(); {
+			next++
+		}
+		start := e.records[first].getSpan().Offset
+		hole, err := zeroSpan(e.file, disk.Span{Offset: start, Size: min(e.records[next-1].getEnd(), end) - start})
+		if err != nil {
+			return err
+		}
+		for index := first; index < next; index++ {
+			deleted := e.records[index]
+			e.holeBytes[index] = max(min(deleted.getEnd(), hole.Offset+hole.Size)-max(deleted.getSpan().Offset, hole.Offset), 0)
 		}
 	}
 	return nil
@@ -146,22 +153,25 @@ func (c *collector) finishErasure(e *erasure) error {
 	return m.extents.recordLength(e.extent, e.length)
 }
 
-// zeroSpan punches a hole, or writes zeros if the file system cannot. It returns the freed space.
+// zeroSpan punches a hole, or writes zeros if the file system cannot. It returns the freed range.
 //
 // A disk block at either end may hold live records too. It is rewritten with their bytes unchanged, so
 // any mix of old and new sectors after a power cut preserves them. Appending to a log relies on the same.
-func zeroSpan(file vfs.File, span disk.Span) (holeBytes int64, err error) {
+func zeroSpan(file vfs.File, span disk.Span) (hole disk.Span, err error) {
+	if span.Size <= 0 {
+		return hole, nil
+	}
 	start, end := span.Offset, span.Offset+span.Size
 	isPunched, err := disk.Control(file, func(raw vfs.File) (bool, error) {
 		return directio.PunchHole(raw, span.Offset, span.Size) == nil, nil
 	})
 	if isPunched || err != nil {
 		firstBlock, endBlock := (start+diskBlockSize-1)/diskBlockSize, end/diskBlockSize
-		return max(endBlock-firstBlock, 0) * diskBlockSize, err
+		return disk.Span{Offset: firstBlock * diskBlockSize, Size: max(endBlock-firstBlock, 0) * diskBlockSize}, err
 	}
 	zeros := make([]byte, min(span.Size, maxZeroWriteSize))
 	for offset := start; offset < end && err == nil; offset += int64(len(zeros)) {
 		_, err = file.WriteAt(zeros[:min(int64(len(zeros)), end-offset)], offset)
 	}
-	return 0, err
+	return hole, err
 }

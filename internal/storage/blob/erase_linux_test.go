@@ -30,7 +30,7 @@ func deleteAndCollect(t testing.TB, store *Store, keys []Key) {
 	require.NoError(t, store.Delete(keys))
 	for removedCount := 1; removedCount > 0 || store.GetUsage().GarbageBytes > 0; {
 		var err error
-		removedCount, err = store.segmentCollector.collectGarbage(t.Context())
+		removedCount, err = store.segmentCollector.collectGarbage(t.Context(), false)
 		require.NoError(t, err)
 	}
 }
@@ -77,6 +77,21 @@ func TestHoleFreesBlocksAndKeepsNeighbors(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, slices.Equal(expected, actual))
 	require.InDelta(t, size, allocatedBytes-sumAllocatedBytes(t, store), 3*diskBlockSize)
+	require.Less(t, store.GetUsage().SlackBytes, int64(2*diskBlockSize))
+}
+
+func TestAdjacentRecordsBecomeOneHole(t *testing.T) {
+	const size, deletedCount = 1000, 100
+	store, data := openDiskStore(t), generateRandomBytes(size)
+	blobs, keys := make([]SmallBlob, 50*deletedCount), make([]Key, deletedCount)
+	for index := range blobs {
+		blobs[index] = SmallBlob{Key: generateKey(), Block: CompressBlock(data, nil)}
+		keys[index%deletedCount] = blobs[index].Key
+	}
+	require.NoError(t, store.PutBlocks(blobs)[0].Err)
+	allocatedBytes := sumAllocatedBytes(t, store)
+	deleteAndCollect(t, store, keys)
+	require.InDelta(t, deletedCount*(size+headerSize), allocatedBytes-sumAllocatedBytes(t, store), 2*diskBlockSize)
 	require.Less(t, store.GetUsage().SlackBytes, int64(2*diskBlockSize))
 }
 

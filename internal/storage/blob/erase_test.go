@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -129,4 +130,37 @@ func TestErasureSurvivesPowerCut(t *testing.T) {
 		f.restart(f.captureDisk())
 		f.requireErasure()
 	})
+}
+
+func TestCompactionWaitsWhileSmallBlobsArrive(t *testing.T) {
+	for name, test := range map[string]struct {
+		deletedCount   int
+		availableBytes uint64
+		isDeferred     bool
+	}{
+		"some deleted": {deletedCount: 4, availableBytes: 1 << 29, isDeferred: true},
+		"most deleted": {deletedCount: 12, availableBytes: 1 << 29},
+		"little space": {deletedCount: 4, availableBytes: 1 << 26},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.epochInterval = 10 * time.Second
+				f.restart(f.memory)
+				f.memory.TestingSetDiskUsage(vfs.DiskUsage{
+					TotalBytes: 1 << 30, AvailBytes: test.availableBytes, UsedBytes: 1<<30 - test.availableBytes,
+				})
+				keys := f.addBlobs(recordsPerSegment, testBlockSize)
+				require.NoError(t, f.Delete(keys[:test.deletedCount]))
+				for range 30 {
+					f.addBlob(1)
+					time.Sleep(time.Second)
+				}
+				require.Zero(t, f.GetUsage().GarbageBytes, "erasure does not wait")
+				require.Equal(t, test.isDeferred, f.GetUsage().SlackBytes > 0)
+				time.Sleep(2 * f.epochInterval)
+				require.Zero(t, f.GetUsage().SlackBytes)
+				f.requireConsistent()
+			})
+		})
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -57,6 +58,9 @@ type mount struct {
 	hasHotFiles atomic.Bool
 	// mayDrainToData is set by AllowDrainToData.
 	mayDrainToData atomic.Bool
+	// activeSegment and lastAppend are nil on a disk, and before the first small blob. activeSegment may be closed.
+	activeSegment atomic.Pointer[sharedFile]
+	lastAppend    atomic.Pointer[time.Time]
 }
 
 func (t *mountTable) newMount(files disk.FS, directory string) *mount {

@@ -43,7 +43,7 @@ func (t *readerTable) openNamedCopy(key Key) (*Reader, error) {
 	defer t.openingBlobs.remove(key)
 	var opened *Reader
 	_, err := t.mounts.accessBlob(key, func(m *mount, b storedBlob) (err error) {
-		opened, err = m.openCopy(b)
+		opened, err = m.openCopyWith(b, m.openSharedFile)
 		return err
 	})
 	if err != nil {

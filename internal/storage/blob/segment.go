@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -151,6 +152,7 @@ func (s *segmentSet) commitBatch(batch []*putRequest, size int64) (core.Epoch, e
 		}
 	}
 	epoch := s.config.Epochs.Now()
+	s.mount.lastAppend.Store(new(time.Now()))
 	log.buffer = log.buffer[:0]
 	for _, request := range batch {
 		for _, small := range request.blobs {
@@ -224,12 +226,18 @@ func (s *segmentSet) isSegmentWritable() bool {
 	return err == nil && info.Size() >= s.log.offset
 }
 
-func (s *segmentSet) startSegment() (err error) {
+func (s *segmentSet) startSegment() error {
 	if err := s.log.closeSegment(); err != nil {
 		return err
 	}
-	s.log.segment, s.log.file, err = s.createSegment(logSegment)
-	return err
+	segment, file, err := s.createSegment(logSegment)
+	if err != nil {
+		return err
+	}
+	shared := &sharedFile{File: file, segment: segment, referenceCount: 1}
+	s.log.segment, s.log.file = segment, shared
+	s.mount.activeSegment.Store(shared)
+	return nil
 }
 
 // createSegment returns a new segment whose directory entry is durable.
