@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/hedge"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/download"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
@@ -397,4 +398,31 @@ func TestFailedTargetIsNoLossAndLeavesNoUpload(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestShortCodedReadOpensOneStreamForEachHost(t *testing.T) {
+	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
+		content := c.encodeContent(c.saveData(c.generateData(7*testBlockSize)), testScheme)
+		time.Sleep(2 * blobrpc.PooledStreamLifetime)
+		c.streamCount.Store(0)
+		c.network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond, MaxDelay: time.Millisecond})
+		start := time.Now()
+		reader, err := c.nodes[0].Open(t.Context(), content, 0, content.Size, nil)
+		require.NoError(t, err)
+		defer reader.Close()
+		_, err = io.Copy(io.Discard, reader)
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), 9*time.Millisecond, "the table is read beside the leases")
+		require.EqualValues(t, testScheme.DataCount, c.streamCount.Load())
+	})
+}
+
+func TestReadSendsNoRequestForAPlaceholder(t *testing.T) {
+	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
+		content.Encoding.Fragments[0] = core.NewPlaceholder(c.nodes[1].Self)
+		c.network.Pause(c.nodes[1].address)
+		start := time.Now()
+		require.NoError(t, c.nodes[0].verifyRead(content))
+		require.Less(t, time.Since(start), hedge.MinDelay)
+	})
 }

@@ -23,6 +23,8 @@ const (
 	wholeContentIndex = math.MaxInt32
 	// pageRowCount is the number of blocks that one read of the table locates.
 	pageRowCount = 256
+	// A read of up to maxShortReadCells cells from each fragment is bound by round trips and handshakes.
+	maxShortReadCells = 2
 )
 
 // codedSource gets the verified blocks of some content from the fragments of one encoding. It is safe for
@@ -64,11 +66,17 @@ func (s *readState) isSequential(layout erasure.Layout) bool {
 	return s.blockCount > min(s.layout.CountBlocks()/2, int64(2*layout.DataCount))
 }
 
-func (s *codedSource) pinContent(ctx context.Context) (blobrpc.Pin, error) {
-	var routing sync.WaitGroup
-	defer routing.Wait()
-	routing.Go(func() { s.isCold = !s.routeBlock(ctx, wholeContentIndex).IsHot })
+func (s *codedSource) pinContent(ctx context.Context, firstIndex int64) (blobrpc.Pin, error) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	calls.Go(func() { s.isCold = !s.routeBlock(ctx, wholeContentIndex).IsHot })
 	s.IsSequential = s.state.isSequential(s.Layout)
+	if s.state.blockCount <= int64(maxShortReadCells*s.Layout.DataCount) {
+		s.LimitStreams()
+		if !s.state.downloader.Cache.hasBlock(newBlockKey(s.state.layout, firstIndex)) {
+			calls.Go(func() { _, _ = s.readRow(ctx, firstIndex, s.readCachedPage) }) // The first block repeats a failure.
+		}
+	}
 	pinned, err := s.PinFragments(ctx, s.Layout.DataCount)
 	pinned.IsCompressed = s.Layout.StoredSize < s.state.layout.Size
 	return pinned, err

@@ -29,7 +29,7 @@ func (f *fetcher) pinContent(ctx context.Context, firstIndex, endIndex int64) (b
 		},
 		discard: func(late sourcePin) { late.Release() },
 		attemptCoded: func(ctx context.Context, source *codedSource) (sourcePin, error) {
-			pinned, err := source.pinContent(ctx)
+			pinned, err := source.pinContent(ctx, firstIndex)
 			return sourcePin{Pin: pinned, fragments: source}, err
 		},
 	}.runOnSources(ctx, f)

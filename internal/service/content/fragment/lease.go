@@ -116,6 +116,9 @@ func (c *Client) LeaseBlobs(content core.Content) (release func()) {
 	leaseCtx, cancel := context.WithCancel(c.Group.Context())
 	timer := time.AfterFunc(spareLeaseDelay, func() {
 		for _, location := range content.ListLocations() {
+			if location.IsPlaceholder() {
+				continue
+			}
 			go func() {
 				ctx, cancel := context.WithTimeout(c.Group.Context(), blobrpc.KeepaliveInterval)
 				defer cancel()

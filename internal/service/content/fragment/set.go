@@ -25,6 +25,8 @@ type Set struct {
 	hasFailed   []atomic.Bool
 	// IsBackground means that no client waits, and IsSequential that whole fragments or long runs of them are read.
 	IsBackground, IsSequential bool
+	// streamSlots, unless it is nil, has an element for each fragment whose one stream is in use.
+	streamSlots []chan struct{}
 	// GetCode is lazy, because a healthy read decodes nothing.
 	GetCode func() (*erasure.Code, error)
 }
@@ -43,6 +45,14 @@ func (c *Client) NewSet(content core.Content, encoding *core.Encoding) *Set {
 	}
 }
 
+// LimitStreams makes the requests for each fragment share one stream. A host of a large cluster seldom has an idle
+// connection to this one, and a handshake costs about as much as the transfer of a cell.
+func (s *Set) LimitStreams() {
+	for len(s.streamSlots) < len(s.Locations) {
+		s.streamSlots = append(s.streamSlots, make(chan struct{}, 1))
+	}
+}
+
 // GetKey returns the key of the blob of fragment.
 func (s *Set) GetKey(fragment int) blob.Key {
 	return blob.Key{Fingerprint: s.Fingerprint, ID: s.Locations[fragment].Blob}
@@ -54,7 +64,7 @@ func (s *Set) IsAvoided(fragment int) bool { return s.countPenalties(fragment) >
 // countPenalties ranks a fragment that has failed with those on nodes that are down.
 func (s *Set) countPenalties(fragment int) int {
 	penalty := s.Peers.GetStatus(s.Locations[fragment].Node).ReadHealth
-	if s.hasFailed[fragment].Load() {
+	if s.hasFailed[fragment].Load() || s.Locations[fragment].IsPlaceholder() {
 		penalty += peerhealth.Down
 	}
 	return int(penalty)

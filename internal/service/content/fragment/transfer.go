@@ -32,17 +32,28 @@ func (s *Set) requestCell(
 	ctx context.Context, fragment int, request *cellRequest, loan Loan,
 ) (*buffer.Buffer, error) {
 	request.Key, request.IsBackground, request.IsSequential = s.GetKey(fragment), s.IsBackground, s.IsSequential
+	if s.Locations[fragment].IsPlaceholder() {
+		return nil, fmt.Errorf("%w: fragment %d of content %s was never sealed", core.ErrContentMissing, fragment, s.Fingerprint)
+	}
 	node := s.Locations[fragment].Node
 	if node == s.Self {
 		return s.readLocalCell(ctx, request)
 	}
 	isSmall := request.Length <= s.Store.BlockSize()/blobrpc.MaxCallFraction || s.IsReadByCalls()
-	if isSmall && !s.cellStreams.HasStream(node) {
+	if isSmall && (s.streamSlots != nil || !s.cellStreams.HasStream(node)) {
 		response, err := getCellMethod.Call(ctx, s.Endpoint, node, request)
 		if err != nil {
 			return nil, err
 		}
 		return &buffer.Buffer{Data: response.Data}, nil
+	}
+	if s.streamSlots != nil {
+		select {
+		case s.streamSlots[fragment] <- struct{}{}:
+			defer func() { <-s.streamSlots[fragment] }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	var part *buffer.Buffer
 	select {
