@@ -71,7 +71,7 @@ func drawScenario() *scenario {
 	}
 	if drawBool(0.15) { // A large cluster costs several times the CPU.
 		s.initialHostCount = choose(8, 8, 8, 9, 7+rand.IntN(8))
-		s.faults = append(s.faults, fault{"kill or power cut during an encoding", disturbEncoding})
+		s.faults = append(s.faults, fault{"kill or power cut during an encoding", disturbEncoding}, pullStorm)
 		s.faults = append(s.faults, fault{"failures during a coded upload", disturbCodedUpload})
 		s.rounds[0] = (*simulation).injectFaultsBesideCodedUploads
 	}
