@@ -134,7 +134,7 @@ func (s *simulation) runTreeClients(ctx context.Context) {
 // runTreeOperation ignores the errors, since the history holds the outcomes.
 func (s *simulation) runTreeOperation(path core.Path) {
 	version := choose(s.treeVersions...)
-	switch draw := rand.IntN(18); {
+	switch draw := rand.IntN(19); {
 	case draw < 2:
 		_ = s.putTree(context.Background(), path, version)
 	case draw < 3: // The second save finds the lists of its base still queued.
@@ -164,6 +164,8 @@ func (s *simulation) runTreeOperation(path core.Path) {
 		s.checkSharedRoot()
 	case draw < 15:
 		s.checkAccess(path, version)
+	case draw < 16:
+		s.runGuests(path)
 	default:
 		s.reclaimDuringTreeRequests(path)
 	}
