@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"iter"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -14,7 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
 
-// This file stores, confirms and reads the contents of trees, with the steps of a file's save and read.
+// This file stores and confirms the contents of trees, with the steps of a file's save.
 
 // extraReplicaTimeout bounds the wait of a member for its third replica. Without that, the next save probes it again.
 const extraReplicaTimeout = 500 * time.Millisecond
@@ -137,21 +136,4 @@ func (s *save) getMemberEvidence() MemberEvidence {
 		HasMargin: redundancy.NewProbeResult(s.entry.ToContent(s.claim.Fingerprint), isListed).HasMargin(s.config.Members),
 		Err:       s.getOutcome().Err,
 	}
-}
-
-// OpenMember reads stored content by its hash. Something must keep it, or the result may be core.ErrContentMissing.
-func (v *Volume) OpenMember(ctx context.Context, fingerprint core.Fingerprint, selected Range) (io.ReadCloser, error) {
-	return v.openContent(ctx, fingerprint, selected)
-}
-
-// ReadMembers is GetAll for contents as OpenMember reads them.
-func (v *Volume) ReadMembers(ctx context.Context, members []Member, acceptsZstd bool) iter.Seq2[int, ReadOutcome] {
-	return v.yieldReads(ctx, &GetAllRequest{AcceptsZstd: acceptsZstd}, func() []*batchRead {
-		reads := make([]*batchRead, len(members))
-		for position, member := range members {
-			reads[position] = &batchRead{position: position, needsContent: member.Size > 0}
-			reads[position].File = core.File{Fingerprint: member.Fingerprint, Size: member.Size}
-		}
-		return reads
-	})
 }

@@ -4,6 +4,7 @@ package download
 
 import (
 	"github.com/tinylib/msgp/msgp"
+
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -356,6 +357,73 @@ func (z *blockRoute) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Cachers {
 		s += z.Cachers[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *findRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fingerprints)))
+	for za0001 := range z.Fingerprints {
+		o, err = z.Fingerprints[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fingerprints", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *findRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fingerprints")
+			return
+		}
+		if cap(z.Fingerprints) >= int(zb0002) {
+			z.Fingerprints = (z.Fingerprints)[:zb0002]
+		} else {
+			z.Fingerprints = make([]core.Fingerprint, zb0002)
+		}
+		for za0001 := range z.Fingerprints {
+			bts, err = z.Fingerprints[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fingerprints", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *findRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Fingerprints {
+		s += z.Fingerprints[za0001].Msgsize()
 	}
 	return
 }

@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple blockRequest blockRoute blockResponse smallResponse
+//msgp:vartuple blockRequest blockRoute blockResponse smallResponse findRequest
 //msgp:vartuple blockKey joinRequest treePosition relayRequest rangeRequest rangeResponse
 
 type blockRequest struct {
@@ -39,6 +39,9 @@ type blockResponse struct {
 
 // smallResponse holds the encoded block of each requested small blob, or an empty one.
 type smallResponse struct{ Blocks [][]byte }
+
+// findRequest asks for small replicas, whatever their blob IDs are.
+type findRequest struct{ Fingerprints []core.Fingerprint }
 
 // blockKey names a block of some content.
 type blockKey struct {

@@ -29,6 +29,7 @@ type blockServer struct {
 func (s *blockServer) registerHandlers() {
 	getBlockMethod.Handle(s.Endpoint, core.GuardHandler(s.Group, s.serveGetBlock))
 	getSmallMethod.Handle(s.Endpoint, core.GuardHandler(s.Group, s.serveGetSmall))
+	findSmallMethod.Handle(s.Endpoint, core.GuardHandler(s.Group, s.serveFindSmall))
 	getRangeMethod.Handle(s.Endpoint, core.GuardHandler(s.Group, s.serveGetRange))
 	routeMethod.Handle(s.Endpoint, s.serveRoute)
 	blobrpc.HandleStream(s.Host, readBlockMethod, s.serveReadBlock)
