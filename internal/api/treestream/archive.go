@@ -88,8 +88,7 @@ func (a *Archive) Send(ctx context.Context, output io.Writer, isZstd bool) error
 		readers.Go(func() {
 			defer close(pending.done)
 			if err == nil {
-				pending.frames, pending.err = a.cache.getBlock(ctx, a.computeKey(current), current.maxSize,
-					func(data []byte) ([]byte, error) { return a.encodeSegment(ctx, current, data) })
+				pending.frames, pending.err = a.readSegment(ctx, current)
 			}
 		})
 		if queue = append(queue, pending); len(queue) > aheadCount {

@@ -18,23 +18,25 @@ import (
 
 // ReadBlock returns the concatenated bytes that selections name in version, as zstd frames that nobody may change.
 func (c *Cache) ReadBlock(ctx context.Context, version *trees.Version, selections []wire.TreeSelection) ([]byte, error) {
-	contents, size, err := selectContents(ctx, version, selections)
-	if err != nil || size == 0 {
-		return nil, err
+	// The key does not depend on the nodes, so only the reader that builds the block loads any.
+	request := append([]byte("selections"), version.File.Fingerprint[:]...)
+	for index := range selections {
+		request, _ = selections[index].MarshalMsg(request) // never fails for this type
 	}
-	key := sha256.New()
-	key.Write([]byte("contents"))
-	for index := range contents {
-		key.Write(contents[index].Fingerprint[:])
-	}
-	return c.getBlock(ctx, blockKey(key.Sum(nil)), size, func(data []byte) ([]byte, error) {
-		output := bytes.NewBuffer(data)
-		for _, outcome := range version.ReadContents(ctx, contents, false) {
-			if err := writeOutcome(output, &outcome); err != nil {
-				return nil, err
-			}
+	return c.getBlock(ctx, sha256.Sum256(request), func() ([]byte, error) {
+		contents, size, err := selectContents(ctx, version, selections)
+		if err != nil {
+			return nil, err
 		}
-		return output.Bytes(), nil
+		return compressBlock(ctx, size, func(data []byte) ([]byte, error) {
+			output := bytes.NewBuffer(data)
+			for _, outcome := range version.ReadContents(ctx, contents, false) {
+				if err := writeOutcome(output, &outcome); err != nil {
+					return nil, err
+				}
+			}
+			return output.Bytes(), nil
+		})
 	})
 }
 

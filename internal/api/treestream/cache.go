@@ -24,7 +24,7 @@ const (
 	cacheEntryOverhead = 192
 )
 
-// blockKey is a hash of all that determines the bytes of a block, so the versions of a tree share their equal blocks.
+// blockKey is a hash of all that determines the bytes of a block.
 type blockKey [sha256.Size]byte
 
 // Cache holds the compressed blocks that the readers of trees on one node share. It is safe for concurrent use.
@@ -49,10 +49,9 @@ func NewCache() *Cache {
 	return c
 }
 
-// getBlock returns zstd frames that nobody may change. After a miss, it compresses the result of readBlock, which appends
-// up to maxSize bytes to its argument. Concurrent callers wait for that. Its failure may be due to its own request or
-// lease, so each of them then tries again.
-func (c *Cache) getBlock(ctx context.Context, key blockKey, maxSize int64, readBlock func([]byte) ([]byte, error)) ([]byte, error) {
+// getBlock returns zstd frames that nobody may change. After a miss it calls buildFrames, for which concurrent callers
+// wait. Its failure may be due to its own request or lease, so each of them then tries again.
+func (c *Cache) getBlock(ctx context.Context, key blockKey, buildFrames func() ([]byte, error)) ([]byte, error) {
 	for {
 		frames, current, isOwn := c.findBlock(key)
 		switch {
@@ -60,7 +59,7 @@ func (c *Cache) getBlock(ctx context.Context, key blockKey, maxSize int64, readB
 			counters.TreeBlocks.WithLabelValues("built").Inc()
 			defer c.finishBuild(key, current)
 			var err error
-			current.frames, err = compressBlock(ctx, maxSize, readBlock)
+			current.frames, err = buildFrames()
 			return current.frames, err
 		case current != nil:
 			select {
@@ -103,6 +102,7 @@ func (c *Cache) finishBuild(key blockKey, finished *build) {
 	}
 }
 
+// compressBlock returns the frames of the result of readBlock, which appends up to maxSize bytes to its argument.
 func compressBlock(ctx context.Context, maxSize int64, readBlock func([]byte) ([]byte, error)) ([]byte, error) {
 	memory := admission.NewReservation(ctx)
 	defer memory.Release()

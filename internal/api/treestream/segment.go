@@ -80,6 +80,13 @@ func (a *Archive) divideSegments(ctx context.Context) iter.Seq2[*segment, error]
 	}
 }
 
+// readSegment returns the frames of s, which the versions of a tree share if it is the same in them.
+func (a *Archive) readSegment(ctx context.Context, s *segment) ([]byte, error) {
+	return a.cache.getBlock(ctx, a.computeKey(s), func() ([]byte, error) {
+		return compressBlock(ctx, s.maxSize, func(data []byte) ([]byte, error) { return a.encodeSegment(ctx, s, data) })
+	})
+}
+
 // computeKey hashes all that encodeSegment depends on.
 func (a *Archive) computeKey(s *segment) blockKey {
 	key := sha256.New()
