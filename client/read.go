@@ -50,6 +50,8 @@ type ReadOptions struct {
 	IfMatch string
 	// NeedsAllAttributes makes Reader.File what List returns for the version that is read.
 	NeedsAllAttributes bool
+	// firstEndpoint is that of request.
+	firstEndpoint *endpoint
 }
 
 // Stat returns the file or the tree at path, or ErrNotFound.

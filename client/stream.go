@@ -44,6 +44,7 @@ func (c *Client) openStream(
 ) (File, *stream, error) {
 	call := &request{
 		method: http.MethodGet, route: route, header: http.Header{}, isStreamed: true, earlierFailures: failures.recent,
+		firstEndpoint: options.firstEndpoint,
 	}
 	setCondition(call.header, "If-Match", options.IfMatch)
 	if options.NeedsAllAttributes {

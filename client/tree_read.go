@@ -17,6 +17,10 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/tree"
 )
 
+// maxRoutedFileSize is the size up to which all clients read a member from one node, which then fetches and verifies it
+// once. The readers of a larger one need the network links of all nodes.
+const maxRoutedFileSize = 32 << 20
+
 // TreeVisitor receives a member, and for a file its content, which it must read before it returns.
 type TreeVisitor func(member *TreeMember, content io.Reader) error
 
@@ -41,8 +45,12 @@ func (t *Tree) openContent(ctx context.Context, query string, fingerprint Finger
 		return cached, nil
 	}
 	var reader *Reader
+	var options ReadOptions
+	if size <= maxRoutedFileSize {
+		options.firstEndpoint = t.client.selectEndpointByKey(fingerprint)
+	}
 	err := t.lease.use(ctx, func(ctx context.Context) (err error) {
-		reader, err = t.client.openReader(ctx, formatTreeRoute(t.Path)+query, t.Path+query, nil)
+		reader, err = t.client.openReader(ctx, formatTreeRoute(t.Path)+query, t.Path+query, &options)
 		return err
 	})
 	if err != nil {
