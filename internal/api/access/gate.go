@@ -18,6 +18,7 @@ const expectedTimerCount = 12
 type Gate struct {
 	volume Volume
 	trees  *trees.Coordinator
+	bases  *baseCache
 	tokens auth.TokenSource
 }
 

@@ -16,7 +16,7 @@ import (
 
 // WithTrees lets the sessions of g use directory trees, and returns g. It must precede the first request.
 func (g *Gate) WithTrees(coordinator *trees.Coordinator) *Gate {
-	g.trees = coordinator
+	g.trees, g.bases = coordinator, newBaseCache()
 	return g
 }
 
@@ -89,6 +89,20 @@ func (s *Session) ResumeLease(ctx context.Context, id string) (TreeLease, error)
 	return TreeLease{s, lease}, nil
 }
 
+// ResumeBase is ResumeLease for a read of the base. It may succeed for leaseCacheLifetime after the lease has ended.
+func (s *Session) ResumeBase(ctx context.Context, id string) (*trees.Version, error) {
+	return s.gate.bases.getBase(ctx, leaseKey{s.token.ID, id}, func() (*trees.Version, error) {
+		lease, err := s.ResumeLease(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if lease.GetBase() == nil {
+			return nil, fmt.Errorf("%w: the lease has no base to read", core.ErrInvalid)
+		}
+		return lease.GetBase(), nil
+	})
+}
+
 // GetID returns the argument of ResumeLease.
 func (l TreeLease) GetID() string { return string(l.lease.ID) }
 
@@ -110,7 +124,10 @@ func (l TreeLease) Renew(ctx context.Context) error { return l.lease.Renew(ctx) 
 func (l TreeLease) KeepAlive(ctx context.Context) (stop func()) { return l.lease.KeepAlive(ctx) }
 
 // Close releases what only the lease keeps. After an error, its expiry does that.
-func (l TreeLease) Close(ctx context.Context) error { return l.lease.Close(ctx) }
+func (l TreeLease) Close(ctx context.Context) error {
+	defer l.session.gate.bases.entries.Remove(leaseKey{l.session.token.ID, l.GetID()})
+	return l.lease.Close(ctx)
+}
 
 // PutFile stores and holds a body of any size. It always reads the body, and reveals no deduplication.
 func (l TreeLease) PutFile(ctx context.Context, declared tree.Content, body io.Reader) (tree.Content, error) {

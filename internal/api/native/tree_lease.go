@@ -95,22 +95,11 @@ func closeLease(ctx context.Context, lease access.TreeLease) {
 }
 
 func (h handler) resumeLease(r *http.Request) (access.TreeLease, error) {
-	id := r.Header.Get(wire.LeaseHeader)
-	if id == "" {
-		return access.TreeLease{}, fmt.Errorf("%w: %s is missing or empty", core.ErrInvalid, wire.LeaseHeader)
-	}
-	return h.session.ResumeLease(r.Context(), id)
+	return h.session.ResumeLease(r.Context(), r.Header.Get(wire.LeaseHeader))
 }
 
 func (h handler) resumeBase(r *http.Request) (*trees.Version, error) {
-	lease, err := h.resumeLease(r)
-	if err != nil {
-		return nil, err
-	}
-	if lease.GetBase() == nil {
-		return nil, fmt.Errorf("%w: the lease has no base to read", core.ErrInvalid)
-	}
-	return lease.GetBase(), nil
+	return h.session.ResumeBase(r.Context(), r.Header.Get(wire.LeaseHeader))
 }
 
 func (h handler) serveLeaseCommand(

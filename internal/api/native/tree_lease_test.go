@@ -226,6 +226,8 @@ func checkLeaseOwnership(t *testing.T, _, job, peer caller) {
 		}
 		c.publishRoot(410, "team/target", saved.getRoot(), lease)
 	}
+	require.Equal(t, saved.contents[0], job.readBlock(200, lease, wire.TreeSelection{EntryCount: 2})) // The node caches the lease.
+	peer.url = job.url
 	requireEnded(peer)
 	job.publishRoot(400, "team/other", saved.getRoot(), lease)
 	job.expectStatus(400, "GET trees/team/other?member=f0", "", lease)

@@ -4,7 +4,6 @@ package download
 
 import (
 	"github.com/tinylib/msgp/msgp"
-
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
