@@ -61,3 +61,19 @@ which gives both sizes the same code as the kept one.
 | 40 MB | 34.6; 33.4; 34.6 | 16.6; 17.0; 18.4 | 17 |
 
 Narrow codes alone gave 8.9 and 33.3 on a 32-core VM: a fragment's first block and its tables took a seek each.
+
+## The cliff at 6 MiB
+
+The rule of 6 MiB gave a cold read of 5 MB four seeks, and one of 6.3 MB sixteen. The goal became seven seeks at that size, so the rule of
+1 MiB is back: the data fragments rise from 4 to 6, 8, 12 and 16 at as many MiB.
+
+| Rule | Data fragments at 6.3 MB | Mean seeks of a read | Bytes per byte | Corpus on hard disks |
+|---|---|---|---|---|
+| Content of 6 MiB | 16 | 3.23 | 1.269 | 0.652 |
+| Fragments of 768 KiB | 8 | 2.88 | 1.274 | 0.669 |
+| **Fragments of 1 MiB** (kept) | 6 | 2.79 | 1.278 | 0.679 |
+
+These are the modeled figures from above. The price is 0.7% more space for the workload, and 4% for the corpus, which then misses its goal of
+0.67 on hard disks. Clusters without them are unaffected, and so are the measured sizes of 5 and 40 MB.
+
+`rs(6,2)` would give six seeks and about 0.667. It was not built, because it takes two parity fragments from content that had four.

@@ -96,7 +96,10 @@ func TestDisksGetNarrowCodesForShortContent(t *testing.T) {
 		900 << 10: newCode(4, 2),
 		5e6:       newCode(4, 2),
 		6<<20 - 1: newCode(4, 2),
-		6 << 20:   newCode(16, 4),
+		6 << 20:   newCode(6, 3),
+		8 << 20:   newCode(8, 3),
+		12 << 20:  newCode(12, 4),
+		16 << 20:  newCode(16, 4),
 	} {
 		require.Equal(t, expected, chooseScheme(size, replicas), "%d bytes", size)
 		require.Equal(t, expected, chooseScheme(size, expected), "%d bytes are not encoded again", size)

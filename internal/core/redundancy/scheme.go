@@ -18,9 +18,8 @@ const (
 	spareHostCount = 2
 	// minFragmentsPerBlock gives the smallest fragment as a fraction of a block: 64 KiB.
 	minFragmentsPerBlock = 16
-	// On hard disks, content below minWideBlockCount gets at most maxNarrowDataCount data fragments, because a read
-	// seeks once for each. See journal/fragment-width.md.
-	minWideBlockCount  = 6
+	// On hard disks, a code with more than maxNarrowDataCount data fragments needs a block in each, because a read seeks once
+	// for each. See journal/fragment-width.md.
 	maxNarrowDataCount = 4
 	maxFragmentCount   = 20
 )
@@ -105,7 +104,7 @@ func (t *Topology) isEligible(code core.Scheme, class Class) bool {
 	if code == class.Scheme {
 		return 4*fragmentSize >= t.minFragmentSize
 	}
-	if code.DataCount > maxNarrowDataCount && class.StoredSize < t.minWideSize {
+	if code.DataCount > maxNarrowDataCount && fragmentSize < t.minWideFragmentSize {
 		return false
 	}
 	hasSpareHosts := t.isLarge() && code.CountBlobs()+spareHostCount <= t.hostCount

@@ -33,9 +33,9 @@ type Topology struct {
 	activeHostCount int
 	// destinations has the nodes of each zone to which a blob can move.
 	destinations map[string][]destination
-	// A new code with more than maxNarrowDataCount data fragments needs content of minWideSize.
-	minFragmentSize, minWideSize int64
-	blockSize                    int64
+	// A new code with more than maxNarrowDataCount data fragments needs fragments of minWideFragmentSize.
+	minFragmentSize, minWideFragmentSize int64
+	blockSize                            int64
 }
 
 type destination struct {
@@ -73,7 +73,7 @@ func NewTopology(members []core.Member, blockSize int) *Topology {
 		return member.Role != core.Removed && member.HasDisks
 	})
 	if 2*diskHostCount >= t.hostCount {
-		t.minWideSize = minWideBlockCount * int64(blockSize)
+		t.minWideFragmentSize = int64(blockSize)
 	}
 	return t
 }

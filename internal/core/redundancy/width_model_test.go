@@ -7,7 +7,7 @@ import (
 )
 
 // BenchmarkFragmentWidth models the artifacts workload on 24 hosts with hard disks, for each minimum size of the
-// content of a wide code. It reports the stored bytes per byte, and the mean seeks of a cold read.
+// fragments of a wide code. It reports the stored bytes per byte, and the mean seeks of a cold read.
 func BenchmarkFragmentWidth(b *testing.B) {
 	const (
 		sampleCount       = 100_000
@@ -15,10 +15,10 @@ func BenchmarkFragmentWidth(b *testing.B) {
 		// Up to maxResidentSize, content stays on the SSDs. A disk moves windowSize for each seek.
 		maxResidentSize, windowSize = blockSize, 8 * blockSize
 	)
-	for _, minSize := range []int64{0, 4 << 20, 6 << 20, 8 << 20, 16 << 20} {
-		b.Run(fmt.Sprintf("min=%dMiB", minSize>>20), func(b *testing.B) {
+	for _, minSize := range []int64{0, 512 << 10, 768 << 10, 1 << 20, 2 << 20} {
+		b.Run(fmt.Sprintf("min=%dKiB", minSize>>10), func(b *testing.B) {
 			topology := NewTopology(listMembers(24), blockSize)
-			topology.minWideSize = minSize
+			topology.minWideFragmentSize = minSize
 			var contentBytes, storedBytes, twoParityBytes, seekCount float64
 			for sample := range sampleCount {
 				size := medianSize * math.Exp(sigma*math.Sqrt2*math.Erfinv(float64(2*sample+1)/sampleCount-1))
