@@ -7,6 +7,7 @@
 # SYSTEM is a dedupvol binary, which runs as NODES (12) nodes, or a name of peers.sh. A CASE is "native" or "s3" and the
 # arguments of `dedupvol bench`, or "registry BYTES COUNT [CLIENTS]", which pushes new layers as Docker does. Each prints MB/s,
 # and for the servers the CPU time and the disk writes. Those omit conversions that start after the saves.
+# "window BYTES COUNT BENCH_ARGUMENT..." saves files beside that load, and prints how long each had only two replicas.
 #
 # BENCH is the load generator's binary, DATA_ROOT a directory on the disk to measure, and BASE_PORT the first port.
 # Requires curl, jq and openssl.
@@ -97,10 +98,36 @@ push_layers() {
   rm -r "$layers"
 }
 
+# time_third_replica URL BYTES: prints the milliseconds from the acknowledgement until more than two hosts are listed.
+time_third_replica() {
+  local options=(--silent --fail --noproxy '*' --oauth2-bearer "$DEDUPVOL_TOKEN") hash start
+  hash=$(head -c "$2" /dev/urandom | curl "${options[@]}" --request PUT --data-binary @- "$1/v1/files/window/$SRANDOM" | jq -r .sha256)
+  start=${EPOCHREALTIME/./}
+  until [[ $(curl "${options[@]}" "$1/v1/storage/$hash") =~ replicas\([3-9]|rs\( ]]; do sleep 0.01; done
+  echo $(((${EPOCHREALTIME/./} - start) / 1000))
+}
+
+# measure_window BYTES COUNT BENCH_ARGUMENT...
+measure_window() {
+  local load_pid index
+  "$bench" bench --keep --heap 0 "${@:3}" >/dev/null &
+  load_pid=$!
+  sleep 2
+  export -f time_third_replica
+  for index in $(seq "$2"); do echo "${urls[index % ${#urls[@]}]} $1"; done | xargs -P 8 -L 1 bash -ec 'time_third_replica "$@"' probe |
+    sort -n | awk '{times[NR] = $1} END {printf "%d files, p50 %d ms, p99 %d ms, max %d ms\n", NR, times[int(NR / 2)], times[int(NR * 0.99)], times[NR]}'
+  kill -KILL "$load_pid" # This fails if the load has ended too early.
+  wait "$load_pid" 2>/dev/null || true
+}
+
 trap stop_system EXIT
 if [[ -f $system ]]; then start_dedupvol; else start_peer; fi
 for arguments in "${@:2}"; do
   read -ra words <<<"$arguments"
   printf '%s: ' "$arguments"
-  if [[ ${words[0]} == registry ]]; then push_layers "${words[@]:1}"; else run_bench "${words[@]}"; fi
+  case ${words[0]} in
+  registry) push_layers "${words[@]:1}" ;;
+  window) measure_window "${words[@]:1}" ;;
+  *) run_bench "${words[@]}" ;;
+  esac
 done
