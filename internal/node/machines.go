@@ -30,6 +30,7 @@ func (n *Node) buildMachines() []multiraft.HostedMachine {
 			Watermark:   n.watermark,
 			Silence:     n.Endpoint.Silence(),
 			PollRepair:  n.Repairer.PollRepair,
+			IsFarBehind: func() bool { return n.Repairer.IsFarBehind() && n.Endpoint.Versions().IsActive(core.Version5) },
 			GetTopology: n.Repairer.GetTopology,
 		}),
 		n.Control.NewMachine(n.removeDisplacedMembers, n.completeRemovals),

@@ -32,6 +32,9 @@ const failureDelay = 200 * time.Millisecond
 // maxClassDuration bounds the share of one class in a pass, so that a long queue delays no other class.
 const maxClassDuration = 5 * time.Second
 
+// maxBacklogEpochs is the age from which a busy converter is far behind. The pacing of encodings has stopped yielding by then.
+const maxBacklogEpochs = 30
+
 // recodingSlotBytes is the size for which a recoding takes one further slot.
 const recodingSlotBytes = 4 << 20
 
@@ -47,8 +50,9 @@ type converter struct {
 	running    sync.WaitGroup
 	warning    rate.Sometimes
 	// sweeps has the state of each class that the last pass has found. hasWork means that it has not finished one.
-	sweeps  map[redundancy.Class]*sweep
-	hasWork bool
+	sweeps      map[redundancy.Class]*sweep
+	hasWork     bool
+	isFarBehind bool
 }
 
 // convertReplicas is the task that encodes replicated content or changes its number of replicas, and
@@ -65,6 +69,7 @@ func (r *Repairer) convertCodes(ctx context.Context, leader *multiraft.Leader) {
 func (c *converter) runPasses(ctx context.Context) {
 	defer c.running.Wait()
 	defer c.oldestEpochs.Delete(c)
+	defer c.setFarBehind(false)
 	c.warning.Interval, c.sweeps = retryInterval, map[redundancy.Class]*sweep{}
 	for ctx.Err() == nil && (c.hasWork || core.Sleep(ctx, c.epochs.Interval()/2)) {
 		_, membersChanged := c.config.Members.ListMembers()
@@ -82,6 +87,8 @@ func (c *converter) runPasses(ctx context.Context) {
 			c.sweeps[class] = cmp.Or(c.sweeps[class], new(newSweep(0, math.MaxUint64)))
 			err = cmp.Or(err, c.convertClass(ctx, class, c.sweeps[class]))
 		}
+		// A few entries whose conversion keeps failing are old too, but leave the converter idle.
+		c.setFarBehind(c.hasWork && !c.isRecoding && c.GetBacklogAge() >= maxBacklogEpochs*c.epochs.Interval())
 		c.leader.LogFailure(ctx, "convert content", err)
 		if err == nil && len(classes) == 0 {
 			waitForChange(ctx, membersChanged, shardChanged)
@@ -150,6 +157,21 @@ func (r *Repairer) GetBacklogAge() time.Duration {
 		oldest = min(oldest, epoch.(core.Epoch))
 	}
 	return time.Duration(now-oldest) * r.epochs.Interval()
+}
+
+func (c *converter) setFarBehind(isFarBehind bool) {
+	switch {
+	case isFarBehind && !c.isFarBehind:
+		c.farBehindCount.Add(1)
+	case !isFarBehind && c.isFarBehind:
+		c.farBehindCount.Add(-1)
+	}
+	c.isFarBehind = isFarBehind
+}
+
+// IsFarBehind reports whether saves have outrun the conversions of the index shards that this node leads.
+func (r *Repairer) IsFarBehind() bool {
+	return r.farBehindCount.Load() > 0
 }
 
 // convertContent takes over the slots of stored.

@@ -63,6 +63,8 @@ type Repairer struct {
 	measurements sync.Map
 	// oldestEpochs maps the *converter of replicas of each led index shard to the lowest commit epoch of its backlog.
 	oldestEpochs sync.Map
+	// farBehindCount is the number of those converters that are far behind.
+	farBehindCount atomic.Int64
 	// urgentJobs passes on-demand repairs to a leader's task, which owns their goroutines.
 	urgentJobs chan *job
 

@@ -204,6 +204,9 @@ func (s *save) buildClaim() index.Claim {
 }
 
 func (s *save) acceptLookup(answer index.ClaimAnswer) step {
+	if answer.HasBacklog {
+		s.config.Content.ReportBacklog()
+	}
 	switch s.claimAnswer = answer; {
 	case answer.Err != nil:
 		return s.fail(answer.Err)

@@ -41,7 +41,9 @@ type ClaimAnswer struct {
 	IsHeld bool
 	// HasTimedOut means that Claim.MaxWait has passed, and another claimant still holds the claim.
 	HasTimedOut bool
-	Err         error
+	// HasBacklog means that the leader is far behind with its conversions.
+	HasBacklog bool
+	Err        error
 
 	callID     uint64
 	receivedAt time.Time
@@ -67,6 +69,7 @@ func (c *Client) RequestClaims(ctx context.Context, claims []Claim) []ClaimAnswe
 		call := &calls[index]
 		answers[index] = ClaimAnswer{
 			Entry: call.Response.Entry, Err: call.Err, callID: call.Request.CallID, receivedAt: now,
+			HasBacklog: call.Response.HasBacklog,
 		}
 		answers[index].IsHeld = call.Err == nil && call.Response == claimResponse{} && call.Request.Claimant != ""
 	}

@@ -24,6 +24,8 @@ const (
 // claimTable holds the claims of all index shards that a node leads or has led.
 type claimTable struct {
 	silence *rpc.SilenceDetector
+	// isFarBehind may be nil.
+	isFarBehind func() bool
 
 	mu      sync.Mutex
 	claims  map[shard.Key]*claim
@@ -78,7 +80,9 @@ func (c *claimTable) serveClaim(
 		c.endClaim(key)
 		return claimResponse{Entry: &entry}, nil
 	}
-	if response.IsGranted || request.Claimant == "" || !request.ShouldWait {
+	mayUpload := response.IsGranted || request.Claimant == ""
+	if mayUpload || !request.ShouldWait {
+		response.HasBacklog = mayUpload && c.isFarBehind != nil && c.isFarBehind()
 		return response, nil
 	}
 	watchCtx, stopWatching := context.WithCancel(ctx)

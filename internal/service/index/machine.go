@@ -25,6 +25,8 @@ type MachineConfig struct {
 	// PollRepair starts or joins the repair of some content. It returns the listed blobs once it is
 	// durable, or none after a short wait.
 	PollRepair func(context.Context, core.Fingerprint) (core.Content, error)
+	// IsFarBehind, if not nil, reports whether saves should code their content instead of queueing its conversion.
+	IsFarBehind func() bool
 	// GetTopology returns the current members.
 	GetTopology func() *redundancy.Topology
 }
@@ -42,7 +44,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 			return entry.measureCounters()
 		},
 	}
-	claims := &claimTable{silence: config.Silence, claims: map[shard.Key]*claim{}}
+	claims := &claimTable{silence: config.Silence, isFarBehind: config.IsFarBehind, claims: map[shard.Key]*claim{}}
 	lister := blobLister{sums, claims}
 	commitCommand.Handle(machine, lister.applyCommit)
 	commitCommand.FindResult(machine, findCommitResult)

@@ -30,8 +30,11 @@ func (u *Upload) chooseCode(size, storedSize int64) (_ core.Scheme, isCoded bool
 		return core.Scheme{}, false
 	}
 	topology := uploader.topologies.GetTopology()
+	if size < topology.GetMinCodedUploadSize() && u.codingCost == 0 && !uploader.hasBacklog() {
+		return core.Scheme{}, false
+	}
 	scheme := topology.ChooseScheme(redundancy.Class{StoredSize: redundancy.RoundSize(storedSize)})
-	return scheme, scheme.IsCoded() && size >= topology.GetMinCodedUploadSize()
+	return scheme, scheme.IsCoded()
 }
 
 // mayBeCoded reports whether a body that has not been read yet may get a code.
@@ -147,6 +150,7 @@ func (u *Upload) openCodedStream(ctx context.Context, sample []operation) *coded
 		return nil
 	}
 	request := uploadRequest{ExpectedSize: size.Divide(scheme).StoredBytes + 1, IsFragment: true, IsFromClient: true}
+	request.IsSmallContent = u.memory != nil
 	if u.declaredSize == core.UnknownSize {
 		size.StoredBytes = max(size.StoredBytes, u.uploader.Placer.GetStreamSize())
 	}

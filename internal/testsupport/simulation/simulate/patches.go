@@ -32,6 +32,8 @@ var (
 	subtreePatch string
 	//go:embed patches/overload.patch
 	overloadPatch string
+	//go:embed patches/backlog.patch
+	backlogPatch string
 	// Each section of these files breaks the product in one way, which some seed must catch.
 	// MUTATED is true only in the runs of that section.
 	//go:embed patches/mutations/*.patch
