@@ -27,20 +27,31 @@ type blockItem struct {
 	selection wire.TreeSelection
 }
 
-// divideBySize returns consecutive runs of items that have at most maxCount items and, unless they have one, maxSize.
-func divideBySize[Item any](items []Item, maxCount int, maxSize int64, getSize func(*Item) int64) (runs [][]Item) {
-	start, size := 0, int64(0)
+// divideRuns divides items before each for which startsRun returns true. It calls that once for each item, in order.
+func divideRuns[Item any](items []Item, startsRun func(*Item) bool) (runs [][]Item) {
+	start := 0
 	for index := range items {
-		itemSize := getSize(&items[index])
-		if index > start && (index-start == maxCount || size+itemSize > maxSize) {
-			runs, start, size = append(runs, items[start:index:index]), index, 0
+		if startsRun(&items[index]) && index > 0 {
+			runs, start = append(runs, items[start:index:index]), index
 		}
-		size += itemSize
 	}
 	if start < len(items) {
 		runs = append(runs, items[start:])
 	}
 	return runs
+}
+
+// divideBySize returns consecutive runs of items that have at most maxCount items and, unless they have one, maxSize.
+func divideBySize[Item any](items []Item, maxCount int, maxSize int64, getSize func(*Item) int64) [][]Item {
+	count, size := 0, int64(0)
+	return divideRuns(items, func(item *Item) bool {
+		count, size = count+1, size+getSize(item)
+		isFull := count > maxCount || size > maxSize
+		if isFull {
+			count, size = 1, getSize(item)
+		}
+		return isFull
+	})
 }
 
 // runParallel calls process for up to parallelism of items at once, and stops at the first error.

@@ -14,15 +14,30 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/tree"
 )
 
+// A request reaches most index shards whatever its size, so each is as large as possible (journal/tree-measurements.md).
 const (
 	// maxStageSize leaves room below wire.MaxBatchBytes for the growth of incompressible bytes.
-	maxStageSize = wire.MaxBatchBytes - 256<<10
-	// maxStageNodeCount is what the server writes with one command.
-	maxStageNodeCount = 64
-	// minItemCost is the least that a file counts toward maxStageSize. It exceeds an item without data, and keeps a request
-	// below wire.MaxTreeItems.
-	minItemCost = tree.MaxPathLength + 256
+	maxStageSize = wire.MaxBatchBytes - 64<<10
+	// itemOverhead exceeds an item without its node, data and base path.
+	itemOverhead = 160
 )
+
+// stageCost bounds what something adds to a request.
+type stageCost struct{ size, itemCount int64 }
+
+// divideByCost returns consecutive runs of items, each of which fits into a request unless it has one item.
+func divideByCost[Item any](items []Item, getCost func(*Item) stageCost) [][]Item {
+	var total stageCost
+	return divideRuns(items, func(item *Item) bool {
+		cost := getCost(item)
+		total = stageCost{total.size + cost.size, total.itemCount + cost.itemCount}
+		isFull := total.size > maxStageSize || total.itemCount > wire.MaxTreeItems
+		if isFull {
+			total = cost
+		}
+		return isFull
+	})
+}
 
 // stager sends the nodes and files that the base of one lease lacks.
 type stager struct {
@@ -106,12 +121,13 @@ type stagedFile struct {
 
 func (f *stagedFile) isLarge() bool { return f.Size > wire.MaxPackedFileSize }
 
-// estimateCost bounds what f adds to a request.
-func (f *stagedFile) estimateCost() int64 {
-	if f.isLarge() {
-		return minItemCost
+// estimateFileCost counts the bytes of a small file if they are missing, or with mayBeMissing.
+func (s *stager) estimateFileCost(file *stagedFile, mayBeMissing bool) stageCost {
+	basePath := s.basePaths[file.Fingerprint]
+	if !file.isLarge() && (file.isMissing || mayBeMissing && basePath == "") {
+		return stageCost{itemOverhead + file.Size, 1}
 	}
-	return minItemCost + f.Size
+	return stageCost{itemOverhead + int64(len(basePath)), 1}
 }
 
 // stagedNode is a node with the files that the base lacks.
@@ -120,17 +136,17 @@ type stagedNode struct {
 	files []*stagedFile
 }
 
-func (n *stagedNode) estimateCost() int64 {
-	cost := n.NodeSize + minItemCost
-	for _, file := range n.files {
-		cost += file.estimateCost()
+func (s *stager) estimateNodeCost(node *stagedNode) stageCost {
+	cost := stageCost{itemOverhead + node.NodeSize, 1 + int64(len(node.files))}
+	for _, file := range node.files {
+		cost.size += s.estimateFileCost(file, true).size
 	}
 	return cost
 }
 
-// stageChanges stages one level after the other, each in parallel requests.
+// stageChanges stages the leaves in parallel requests, and then the nodes above them in order.
 func (s *stager) stageChanges(ctx context.Context) error {
-	levels := make([][]stagedNode, s.root.Level+1)
+	var leaves, parents []stagedNode
 	for _, node := range s.addedNodes {
 		staged := stagedNode{Node: node}
 		for index := range node.Entries {
@@ -141,31 +157,37 @@ func (s *stager) stageChanges(ctx context.Context) error {
 		if node == s.root && s.hasNewTimes {
 			staged.files = append(staged.files, &stagedFile{TreeEntry: s.describeTimes()})
 		}
-		levels[node.Level] = append(levels[node.Level], staged)
-	}
-	for level := range levels {
-		nodes := levels[level]
-		if level > 0 && len(nodes) <= maxStageNodeCount { // The few nodes of the remaining levels share a request.
-			return s.stageGroups(ctx, 1, slices.Concat(levels[level:]...))
-		}
-		if err := s.stageGroups(ctx, s.options.Parallelism, nodes); err != nil {
-			return err
+		if node.Level == 0 {
+			leaves = append(leaves, staged)
+		} else {
+			parents = append(parents, staged)
 		}
 	}
-	return nil
+	if groups := divideByCost(slices.Concat(leaves, parents), s.estimateNodeCost); len(groups) <= 1 {
+		return s.stageGroups(ctx, 1, groups)
+	}
+	if err := s.stageGroups(ctx, s.options.Parallelism, divideByCost(leaves, s.estimateNodeCost)); err != nil {
+		return err
+	}
+	return s.stageGroups(ctx, 1, divideByCost(parents, s.estimateNodeCost))
 }
 
-func (s *stager) stageGroups(ctx context.Context, parallelism int, nodes []stagedNode) error {
-	groups := divideBySize(nodes, maxStageNodeCount, maxStageSize, (*stagedNode).estimateCost)
+func (s *stager) stageGroups(ctx context.Context, parallelism int, groups [][]stagedNode) error {
 	return runParallel(ctx, parallelism, groups, func(ctx context.Context, group []stagedNode) error {
-		request := stageRequest{files: map[Fingerprint]*stagedFile{}}
+		request := stageRequest{files: map[Fingerprint]*stagedFile{}, key: group[0].Fingerprint}
 		for _, node := range group {
 			request.nodes = append(request.nodes, node.Node)
 			for _, file := range node.files {
 				request.files[file.Fingerprint] = file
 			}
-			writeCached(s.options.Cache, node.Fingerprint, node.Data) // The next save compares with them.
 		}
+		var caching sync.WaitGroup
+		defer caching.Wait()
+		caching.Go(func() { // The next save compares with these nodes.
+			for _, node := range group {
+				writeCached(s.options.Cache, node.Fingerprint, node.Data)
+			}
+		})
 		return s.stageUntilComplete(ctx, request)
 	})
 }
@@ -173,7 +195,7 @@ func (s *stager) stageGroups(ctx context.Context, parallelism int, nodes []stage
 // stageLost sends what the link has found to be lost.
 func (s *stager) stageLost(ctx context.Context, lost wire.MissingContent) error {
 	s.uploads.Clear()
-	request, err := s.buildFollowUp(stageRequest{}, lost)
+	request, err := s.buildFollowUp(stageRequest{key: s.root.Fingerprint}, lost)
 	if err != nil {
 		return err
 	}
@@ -184,6 +206,8 @@ func (s *stager) stageLost(ctx context.Context, lost wire.MissingContent) error 
 type stageRequest struct {
 	nodes []*tree.Node
 	files map[Fingerprint]*stagedFile
+	// key selects the endpoint, which has then cached the base's nodes for the follow-up.
+	key Fingerprint
 }
 
 func (s *stager) stageUntilComplete(ctx context.Context, request stageRequest) error {
@@ -202,7 +226,7 @@ func (s *stager) stageUntilComplete(ctx context.Context, request stageRequest) e
 
 // buildFollowUp returns the request that answers missing. It keeps the files of previous that its nodes name.
 func (s *stager) buildFollowUp(previous stageRequest, missing wire.MissingContent) (stageRequest, error) {
-	next, contents := stageRequest{files: map[Fingerprint]*stagedFile{}}, s.getContents()
+	next, contents := stageRequest{files: map[Fingerprint]*stagedFile{}, key: previous.key}, s.getContents()
 	for _, sha256 := range slices.Compact(slices.Sorted(slices.Values(missing.Nodes))) {
 		if contents[sha256] == nil || s.nodes[contents[sha256].Fingerprint] == nil {
 			return next, fmt.Errorf("the cluster asks for the node %.64q, which the tree lacks", sha256)

@@ -22,12 +22,12 @@ var getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
 
 // pendingItem is a wire.TreeItem that is not in memory yet.
 type pendingItem struct {
-	cost   int64
+	cost   stageCost
 	encode func() (wire.TreeItem, error)
 }
 
 func divideItems(items []pendingItem) [][]pendingItem {
-	return divideBySize(items, wire.MaxTreeItems, maxStageSize, func(item *pendingItem) int64 { return item.cost })
+	return divideByCost(items, func(item *pendingItem) stageCost { return item.cost })
 }
 
 // sendStageRequest first sends the files that do not fit beside the nodes. The lease then holds those.
@@ -48,14 +48,14 @@ func (s *stager) sendStageRequest(ctx context.Context, request stageRequest) (mi
 	for _, file := range files {
 		encode := func() (wire.TreeItem, error) { return s.buildItem(ctx, file) }
 		if file.isMissing = file.isMissing || sendsShortFiles && s.basePaths[file.Fingerprint] == ""; file.isMissing {
-			bodies = append(bodies, pendingItem{file.estimateCost(), encode})
+			bodies = append(bodies, pendingItem{s.estimateFileCost(file, false), encode})
 		} else {
-			others = append(others, pendingItem{minItemCost, encode})
+			others = append(others, pendingItem{s.estimateFileCost(file, false), encode})
 		}
 	}
 	for _, node := range request.nodes {
 		encode := func() (wire.TreeItem, error) { return wire.TreeItem{Node: node.Data}, nil }
-		others = append(others, pendingItem{node.NodeSize + minItemCost, encode})
+		others = append(others, pendingItem{stageCost{itemOverhead + node.NodeSize, 1}, encode})
 	}
 	parts := divideItems(slices.Concat(bodies, others))
 	if len(parts) > 1 { // A proof counts only in the request of its node.
@@ -72,7 +72,7 @@ func (s *stager) sendStageRequest(ctx context.Context, request stageRequest) (mi
 				body, _ = item.MarshalMsg(body) // never fails for this type
 			}
 		}
-		answer, err := s.postItems(ctx, body)
+		answer, err := s.postItems(ctx, request.key, body)
 		if err != nil {
 			return missing, err
 		}
@@ -109,7 +109,7 @@ func (s *stager) countSent(size int64) {
 	s.sentBytes.Add(size)
 }
 
-func (s *stager) postItems(ctx context.Context, body []byte) (missing wire.MissingContent, _ error) {
+func (s *stager) postItems(ctx context.Context, key Fingerprint, body []byte) (missing wire.MissingContent, _ error) {
 	encoder, err := getEncoder()
 	if err != nil || len(body) == 0 {
 		return missing, err
@@ -117,7 +117,7 @@ func (s *stager) postItems(ctx context.Context, body []byte) (missing wire.Missi
 	call := &request{
 		method: http.MethodPost, route: wire.StageRoute, data: encoder.EncodeAll(body, nil),
 		header: http.Header{"Content-Type": {wire.PackedContentType}, "Content-Encoding": {wire.ZstdEncoding}},
-		isLong: true, mayWait: true, isStateless: true, checkReply: checkJSON,
+		isLong: true, mayWait: true, isStateless: true, checkReply: checkJSON, firstEndpoint: s.client.selectEndpointByKey(key),
 	}
 	err = s.client.exchangeJSON(ctx, call, &missing)
 	return missing, err
