@@ -71,9 +71,6 @@ type pendingSegment struct {
 func (a *Archive) Send(ctx context.Context, output io.Writer, isZstd bool) error {
 	memory, aheadCount := admission.NewReservation(ctx), 0
 	defer memory.Release()
-	if err := memory.Grow(ctx, 2*segmentMemory); err != nil {
-		return err
-	}
 	for aheadCount < maxSegmentsAhead && memory.TryGrow(segmentMemory) {
 		aheadCount++
 	}
@@ -115,28 +112,37 @@ type archiveSender struct {
 }
 
 func (s *archiveSender) sendSegment(ctx context.Context, pending *pendingSegment) error {
-	if <-pending.done; pending.err != nil {
-		if s.hasStarted {
-			var header bytes.Buffer
-			_ = tar.NewWriter(&header).WriteHeader(&tar.Header{Name: "./.dedupvol-incomplete", Size: 1}) // It is valid.
-			_ = s.sendBytes(header.Bytes())
-		}
-		return pending.err
-	}
-	s.hasStarted = true
-	data := pending.frames
-	if !s.isZstd {
-		decoded := buffer.New(int(pending.maxSize))
-		defer decoded.Release()
-		var err error
-		if data, err = compression.DecompressBlock(data, decoded.Data); err != nil {
-			return err
-		}
-	}
-	if _, err := s.output.Write(data); err != nil || !isLarge(&pending.members[0]) {
+	if err := s.sendFrames(ctx, pending); err != nil || !isLarge(&pending.members[0]) {
 		return err
 	}
 	return s.sendLargeFile(ctx, &pending.members[0])
+}
+
+// sendFrames reserves memory only while it writes, because the builds that the stream waits for need that too.
+func (s *archiveSender) sendFrames(ctx context.Context, pending *pendingSegment) error {
+	<-pending.done
+	memory, data, err := admission.NewReservation(ctx), pending.frames, pending.err
+	defer memory.Release()
+	switch {
+	case err != nil:
+	case s.isZstd:
+		err = memory.Grow(ctx, int64(len(data)))
+	default:
+		if err = memory.Grow(ctx, int64(len(data))+pending.maxSize); err == nil {
+			decoded := buffer.New(int(pending.maxSize))
+			defer decoded.Release()
+			data, err = compression.DecompressBlock(data, decoded.Data)
+		}
+	}
+	if err == nil {
+		s.hasStarted = true
+		_, err = s.output.Write(data)
+	} else if s.hasStarted {
+		var header bytes.Buffer
+		_ = tar.NewWriter(&header).WriteHeader(&tar.Header{Name: "./.dedupvol-incomplete", Size: 1}) // It is valid.
+		_ = s.sendBytes(header.Bytes())
+	}
+	return err
 }
 
 func (s *archiveSender) sendLargeFile(ctx context.Context, member *tree.Member) error {

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/buffer"
@@ -22,6 +23,9 @@ const (
 	cacheCapacity = 64 << 20
 	// cacheEntryOverhead approximates the memory of an entry beyond its frames.
 	cacheEntryOverhead = 192
+	// maxConcurrentBuilds keeps the builds below half of the node's memory for requests. Each holds its buffers while
+	// its reads reserve more, so all would otherwise wait for each other.
+	maxConcurrentBuilds = 12
 )
 
 // blockKey is a hash of all that determines the bytes of a block.
@@ -29,6 +33,8 @@ type blockKey [sha256.Size]byte
 
 // Cache holds the compressed blocks that the readers of trees on one node share. It is safe for concurrent use.
 type Cache struct {
+	buildSlots *semaphore.Weighted
+
 	mu        sync.Mutex
 	blocks    *simplelru.LRU[blockKey, []byte]
 	byteCount int
@@ -43,7 +49,7 @@ type build struct {
 
 // NewCache returns an empty Cache.
 func NewCache() *Cache {
-	c := &Cache{builds: map[blockKey]*build{}}
+	c := &Cache{buildSlots: semaphore.NewWeighted(maxConcurrentBuilds), builds: map[blockKey]*build{}}
 	onEvict := func(_ blockKey, frames []byte) { c.byteCount -= len(frames) + cacheEntryOverhead }
 	c.blocks, _ = simplelru.NewLRU(math.MaxInt, onEvict) // fails only for a size below 1
 	return c
@@ -58,8 +64,11 @@ func (c *Cache) getBlock(ctx context.Context, key blockKey, buildFrames func() (
 		case isOwn:
 			counters.TreeBlocks.WithLabelValues("built").Inc()
 			defer c.finishBuild(key, current)
-			var err error
-			current.frames, err = buildFrames()
+			err := c.buildSlots.Acquire(ctx, 1)
+			if err == nil {
+				defer c.buildSlots.Release(1)
+				current.frames, err = buildFrames()
+			}
 			return current.frames, err
 		case current != nil:
 			select {

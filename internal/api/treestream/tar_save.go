@@ -20,15 +20,15 @@ import (
 
 const (
 	// A batch of small files ends at either limit. maxBatchesInFlight are staged while the next one arrives.
-	maxBatchSize       = 2 << 20
-	maxBatchFileCount  = 1024
+	maxBatchSize       = 1 << 20
+	maxBatchFileCount  = 512
 	maxBatchesInFlight = 4
 	// batchMemory covers the files of a batch, their compressed forms and their saves.
 	batchMemory = 2*(maxBatchSize+wire.MaxPackedFileSize) + maxBatchFileCount*access.BatchItemCost
 	// maxStagedNodeCount bounds the nodes of one step.
 	maxStagedNodeCount = 256
-	// indexMemoryStep is the unit in which the index reserves its memory.
-	indexMemoryStep = 256 << 10
+	// maxUnreservedIndexBytes also ends a batch, since the index reserves its memory between two.
+	maxUnreservedIndexBytes = 512 << 10
 )
 
 // tarSave is the state of StageTar.
@@ -38,30 +38,43 @@ type tarSave struct {
 	base  *tree.Reader
 	index *tarIndex
 
-	memory        admission.Reservation
+	// indexMemory has reservedBytes. It is the only reservation that the save holds while it waits for another.
+	indexMemory   admission.Reservation
 	reservedBytes int64
-	batch         [][]byte
-	batchSize     int
-	stagers       *errgroup.Group
-	// isConcurrent means that memory covers batches in flight beside the one that arrives.
+	// batch is nil between two batches.
+	batch   *fileBatch
+	stagers *errgroup.Group
+}
+
+// fileBatch is the small files of one step.
+type fileBatch struct {
+	files  [][]byte
+	size   int
+	memory admission.Reservation
+	// isConcurrent means that memory was spare, so the next batch may arrive while this one is staged.
 	isConcurrent bool
+}
+
+// stageFiles releases the memory of b.
+func (b *fileBatch) stageFiles(ctx context.Context, lease access.TreeLease) (err error) {
+	defer b.memory.Release()
+	if len(b.files) > 0 {
+		_, err = lease.Stage(ctx, &access.TreeStage{Files: b.files})
+	}
+	return err
 }
 
 // StageTar makes lease hold the tree of the tar stream in body, and returns its root. It stores only the files that the
 // base lacks at their paths.
 func StageTar(ctx context.Context, lease access.TreeLease, body io.Reader, keepsTimes bool) (_ tree.Content, err error) {
 	defer lease.KeepAlive(ctx)()
-	s := &tarSave{lease: lease, index: newTarIndex(), memory: admission.NewReservation(ctx)}
-	defer s.memory.Release()
-	if err := s.memory.Grow(ctx, batchMemory); err != nil {
-		return tree.Content{}, err
-	}
+	s := &tarSave{lease: lease, index: newTarIndex(), indexMemory: admission.NewReservation(ctx)}
+	defer s.indexMemory.Release()
 	if base := lease.GetBase(); base != nil {
 		if s.base, err = base.NewReader(ctx); err != nil {
 			return tree.Content{}, err
 		}
 	}
-	s.isConcurrent = s.memory.TryGrow(maxBatchesInFlight * batchMemory)
 	var stageCtx context.Context
 	s.stagers, stageCtx = errgroup.WithContext(ctx)
 	s.stagers.SetLimit(maxBatchesInFlight)
@@ -88,12 +101,11 @@ func (s *tarSave) receiveMembers(ctx context.Context, body io.Reader) error {
 			continue
 		}
 		entry, err := s.index.addHeader(header)
-		for err == nil && s.reservedBytes < s.index.byteCount {
-			s.reservedBytes += indexMemoryStep
-			err = s.memory.Grow(ctx, indexMemoryStep)
-		}
 		if err == nil && entry.Size > 0 {
 			err = s.receiveFile(ctx, &entry.Entry, input)
+		}
+		if err == nil && s.index.byteCount-s.reservedBytes > maxUnreservedIndexBytes {
+			err = s.flushBatch(ctx)
 		}
 		if err != nil {
 			return err
@@ -105,9 +117,20 @@ func (s *tarSave) receiveMembers(ctx context.Context, body io.Reader) error {
 // receiveFile sets the fingerprint of entry.
 func (s *tarSave) receiveFile(ctx context.Context, entry *tree.Entry, body io.Reader) error {
 	if entry.Size > wire.MaxPackedFileSize {
+		if err := s.flushBatch(ctx); err != nil {
+			return err
+		}
 		stored, err := s.lease.PutFile(ctx, tree.Content{Size: entry.Size}, body)
 		entry.Fingerprint = stored.Fingerprint
 		return err
+	}
+	if s.batch == nil {
+		s.batch = &fileBatch{memory: admission.NewReservation(ctx)}
+		if s.batch.isConcurrent = s.batch.memory.TryGrow(batchMemory); !s.batch.isConcurrent {
+			if err := s.batch.memory.Grow(ctx, batchMemory); err != nil {
+				return err
+			}
+		}
 	}
 	data := make([]byte, entry.Size)
 	if _, err := io.ReadFull(body, data); err != nil {
@@ -119,26 +142,25 @@ func (s *tarSave) receiveFile(ctx context.Context, entry *tree.Entry, body io.Re
 			return nil
 		}
 	}
-	if s.batch, s.batchSize = append(s.batch, data), s.batchSize+len(data); s.batchSize < maxBatchSize && len(s.batch) < maxBatchFileCount {
+	s.batch.files, s.batch.size = append(s.batch.files, data), s.batch.size+len(data)
+	if s.batch.size < maxBatchSize && len(s.batch.files) < maxBatchFileCount {
 		return nil
 	}
 	return s.flushBatch(ctx)
 }
 
+// flushBatch stages the batch, and reserves what the index has gained.
 func (s *tarSave) flushBatch(ctx context.Context) error {
-	files := s.batch
-	stageFiles := func() error {
-		_, err := s.lease.Stage(ctx, &access.TreeStage{Files: files})
-		return err
+	if full := s.batch; full != nil && full.isConcurrent {
+		s.stagers.Go(func() error { return full.stageFiles(ctx, s.lease) })
+	} else if full != nil {
+		if err := full.stageFiles(ctx, s.lease); err != nil {
+			return err
+		}
 	}
-	switch s.batch, s.batchSize = nil, 0; {
-	case len(files) == 0:
-	case s.isConcurrent:
-		s.stagers.Go(stageFiles)
-	default:
-		return stageFiles()
-	}
-	return nil
+	addedBytes := s.index.byteCount - s.reservedBytes
+	s.batch, s.reservedBytes = nil, s.index.byteCount
+	return s.indexMemory.Grow(ctx, addedBytes)
 }
 
 func (s *tarSave) stageNodes(ctx context.Context, keepsTimes bool) (tree.Content, error) {

@@ -26,8 +26,9 @@ const (
 	// TarContentType is that of a whole tree.
 	TarContentType = "application/x-tar"
 
-	// IsTreeCode refuses the read of a tree as a file, and NotTreeCode that of a file as a tree. Both have status 409.
-	IsTreeCode  = "is_tree"
+	// IsTreeCode refuses the read of a tree as a file, with status 409.
+	IsTreeCode = "is_tree"
+	// NotTreeCode refuses the read of a file as a tree, with status 409.
 	NotTreeCode = "not_tree"
 	// LeaseEndedCode has status 410. The save or the read must start again.
 	LeaseEndedCode = "lease_ended"
