@@ -178,3 +178,8 @@ At the peak, the machines were 43% idle, the nodes wrote 10 bytes for a new byte
 
 **Overload is not solved.** The machines were 3% idle. Routers refused 107,037 requests, the clients repeated them for up to 30 s, and 28,877 saves were logged with an unknown outcome. Most
 elections followed a timeout or a lost quorum. The limits in the routers protect one leader, but here every node lacked processor time, which probably needs refusals at the coordinators' admission.
+
+## 96 hosts with six voters
+
+Shards now have six voters, large files are coded during their upload, pull storms use relays, and coordinators [refuse an overload](overload.md). What does each of
+those do on separate machines, and what must be fixed before a run on 400 hosts? The set-up is the same.
