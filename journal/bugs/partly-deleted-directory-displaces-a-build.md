@@ -1,4 +1,4 @@
-# A partly deleted directory displaces a later build (open)
+# A partly deleted directory displaces a later build
 
 **Found by** a model's independent test of the cutoff. The ranks before it had the same fault.
 
@@ -7,9 +7,17 @@ build 3 was created after it.
 
 **Cause.** A directory has no row. Its creation is the lowest of its files', which a client's delete can raise. Retention's own deletes cannot, since they precede the cutoff.
 
-**Attempts.** None was built.
+**Options.**
 
-1. A link records whether it is the first file of its directories, and a directory without that file has no creation. That costs two seeks for each new path on every replica.
-2. A delete leaves a row with the file's creation, until its directory is empty. That needs a new table and its removal, and misses the deletes from before the rule.
+| Option | Verdict |
+|---|---|
+| A new link inherits the creations of its directories from a neighbor | It would cover every history, but costs each save a seek on every replica, and the neighbor may be in another shard. |
+| A delete hands its creation to another file of the directory | It needs no table, but a [striped](../hot-ranges.md) directory has its files in 16 shards. |
+| Every delete leaves a row for its parent directory | A row matters to all ancestors, so each emptied directory would need a query and a command, in workloads without any rule. |
+| A delete under a rule with `--keep-last` leaves a row for the directory that the rule counts | Kept. Other deletes cost nothing. |
 
-**Test.** `TestPartlyDeletedDirectoryDisplacesNoLaterOne`, an expected failure.
+**Limit.** A rule knows nothing of the deletes from before it was set, or from version 4. It dates those directories by their oldest remaining files, as
+its preview shows. Giving no creation to any directory that is older than the rule would be safe, but a new rule would then clean up nothing.
+
+**Tests.** `TestPartlyDeletedDirectoryDisplacesNoLaterOne`, which now sets its rule before the delete; `TestDirectoryKeepsItsCreationUntilItIsEmpty`; and the
+simulation's mutation `delete-makes-a-directory-new`.

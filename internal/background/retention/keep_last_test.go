@@ -196,3 +196,27 @@ func TestReadCountsAlthoughItsNodeCrashesAfterIt(t *testing.T) {
 		require.Equal(t, 1, countPaths(t, member, ""))
 	})
 }
+
+// Only build 3 was created after build 2, so --keep-last 2 must keep build 2.
+func TestPartlyDeletedDirectoryDisplacesNoLaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := nodetest.Start(t, 3).Nodes[1]
+		deletePath := func(path core.Path) {
+			require.NoError(t, member.Volume.Delete(t.Context(), volume.DeleteRequest{Path: path}))
+			time.Sleep(10 * time.Millisecond)
+		}
+		setRule(t, member, core.Policy{Prefix: "ci/", MaxAge: 30 * time.Second, KeepLastCount: 2})
+		saveInOrder(t, member, "ci/1/bin/a", "ci/2/bin/a", "ci/3/bin/a", "ci/1/report")
+		deletePath("ci/1/bin/a")
+		saveInOrder(t, member, "ci/1/second-report")
+		deletePath("ci/1/report")
+		time.Sleep(3 * time.Minute)
+		require.Equal(t, 3, countPaths(t, member, "ci/"))
+
+		deletePath("ci/1/second-report")
+		saveInOrder(t, member, "ci/1/bin/a")
+		time.Sleep(time.Minute)
+		require.Zero(t, countPaths(t, member, "ci/2/"), "a directory that is saved again counts as new")
+		require.Equal(t, 2, countPaths(t, member, "ci/"))
+	})
+}

@@ -1,7 +1,6 @@
 package retention_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -9,12 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -112,25 +109,4 @@ func TestKeepLastKeepsNewestBuildsAfterWritesToOlderOnes(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		require.Equal(t, 10, countPaths(t, member, ""))
 	})
-}
-
-// Only build 3 was created after build 2, so --keep-last 2 must keep build 2.
-func TestPartlyDeletedDirectoryDisplacesNoLaterOne(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		member := nodetest.Start(t, 3).Nodes[1]
-		for _, prefix := range []string{"ci/1/binary-", "ci/2/binary-", "ci/3/binary-", "ci/1/report-"} {
-			savePaths(t, member, prefix, 1)
-			time.Sleep(time.Second)
-		}
-		binaries, err := member.Volume.List(t.Context(), core.ListRequest{Prefix: "ci/1/binary-", Limit: 1})
-		require.NoError(t, err)
-		require.NoError(t, member.Volume.Delete(t.Context(), volume.DeleteRequest{Path: binaries.Files[0].Path}))
-		setRule(t, member, core.Policy{Prefix: "ci/", MaxAge: 30 * time.Second, KeepLastCount: 2})
-		time.Sleep(time.Minute)
-		if countPaths(t, member, "ci/2/") == 0 {
-			violation = errors.New("retention deleted build 2")
-		}
-	})
-	knownbug.Expect(t, violation)
 }

@@ -16,7 +16,7 @@ import (
 
 //go:generate go tool msgp -file cutoff.go -o cutoff_gen.go -io=false -tests=false -unexported
 //msgp:vartuple creationRequest creationResponse creation timesResponse
-//msgp:ignore Siblings Cutoffs
+//msgp:ignore Siblings Cutoffs directoryTimes
 
 var (
 	creationQuery = fsm.NewQuery[creationRequest, creationResponse](shard.Namespace, 72).RequireVersion(core.Version5)
@@ -52,6 +52,7 @@ func (c creation) trimStripe() creation { return creation{c.Child.TrimStripe(), 
 type timesResponse struct {
 	Created, LastWrite core.Timestamp
 	ShardEnd           shard.Key
+	Deleted            deletedCreation
 }
 
 // Siblings are the directories and the files directly under Prefix. The marker of the directory Prefix is not one.
@@ -122,34 +123,54 @@ func (c Client) MeasureTimes(
 ) (map[core.Path]core.RetentionItem, error) {
 	items := make(map[core.Path]core.RetentionItem, len(directories))
 	for chunk := range slices.Chunk(slices.Sorted(slices.Values(directories)), core.MaxListLimit) {
-		var ranges []keyRange
-		var owners []core.Path
-		for _, directory := range chunk {
-			for _, keys := range siblings.listRanges(directory) {
-				ranges, owners = append(ranges, keys), append(owners, directory)
-			}
-		}
-		responses, errs := rangeOperation[shard.Key, timesResponse]{
-			callBatch:   timesQuery.CallBatch,
-			newRequest:  func(end shard.Key) shard.Key { return end },
-			getShardEnd: func(response timesResponse) shard.Key { return response.ShardEnd },
-		}.callPaths(ctx, c, ranges)
-		if err := cmp.Or(errs...); err != nil {
+		times, err := c.queryTimes(ctx, batching.Map(chunk, siblings.listRanges))
+		if err != nil {
 			return nil, err
 		}
-		for index, owner := range owners {
-			for _, response := range responses[index] {
-				part := core.RetentionItem{Created: response.Created, LastWrite: response.LastWrite}
-				if known, isKnown := items[owner]; isKnown {
-					part = part.Merge(known)
-				}
-				if part.LastWrite != 0 {
-					items[owner] = part
-				}
+		for index, directory := range times {
+			if !directory.deleted.isObsolete(directory.remaining) {
+				directory.remaining.Created = min(directory.remaining.Created, directory.deleted.Created)
+			}
+			if directory.remaining.LastWrite != 0 {
+				items[chunk[index]] = directory.remaining
 			}
 		}
 	}
 	return items, nil
+}
+
+// directoryTimes describes the files of a directory. remaining.LastWrite is zero if it has none.
+type directoryTimes struct {
+	remaining core.RetentionItem
+	deleted   deletedCreation
+}
+
+// queryTimes takes the ranges of each directory.
+func (c Client) queryTimes(ctx context.Context, directories [][]keyRange) ([]directoryTimes, error) {
+	var ranges []keyRange
+	var owners []int
+	times := make([]directoryTimes, len(directories))
+	for owner, parts := range directories {
+		times[owner].remaining.Created = math.MaxInt64
+		for _, keys := range parts {
+			ranges, owners = append(ranges, keys), append(owners, owner)
+		}
+	}
+	responses, errs := rangeOperation[shard.Key, timesResponse]{
+		callBatch:   timesQuery.CallBatch,
+		newRequest:  func(end shard.Key) shard.Key { return end },
+		getShardEnd: func(response timesResponse) shard.Key { return response.ShardEnd },
+	}.callPaths(ctx, c, ranges)
+	for index, owner := range owners {
+		if errs[index] != nil {
+			return nil, errs[index]
+		}
+		for _, response := range responses[index] {
+			part := core.RetentionItem{Created: response.Created, LastWrite: response.LastWrite}
+			times[owner] = directoryTimes{times[owner].remaining.Merge(part), times[owner].deleted.merge(response.Deleted)}
+		}
+	}
+	return times, nil
 }
 
 // queryCreations returns request.Limit each of the directories and the files with the last created links.
@@ -264,7 +285,11 @@ func (u *usageIndexes) serveTimes(
 	for index := 0; index < len(blocks) && blocks[index].maxLastWrite > item.LastWrite; index++ {
 		addBlock(blocks[index])
 	}
-	return timesResponse{Created: item.Created, LastWrite: item.LastWrite, ShardEnd: getShardEnd(reader)}, nil
+	return timesResponse{
+		Created: item.Created, LastWrite: item.LastWrite, ShardEnd: getShardEnd(reader),
+		// These are read after the links, so a concurrent delete shows in one of the two.
+		Deleted: sumDeletedCreations(reader, keyRange{start, min(*end, getShardEnd(reader))}),
+	}, nil
 }
 
 // refuseRankQuery answers the queries by which the nodes of core.Version4 rank the children of a prefix. Their scan then

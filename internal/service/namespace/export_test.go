@@ -52,3 +52,9 @@ func (c Client) PrepareStripes(ctx context.Context, keys shard.KeyRange) (commit
 	plan, err := c.prepareStripes(ctx, keys)
 	return func() (shard.KeyRange, error) { return c.commitStripes(ctx, &plan) }, err
 }
+
+// HasDeletedCreation reports whether any shard has a row for the deleted files of directory.
+func (c Client) HasDeletedCreation(ctx context.Context, directory core.Path) (bool, error) {
+	times, err := c.queryTimes(ctx, [][]keyRange{{makePrefixRange(directory)}})
+	return err == nil && times[0].deleted.LastDelete != 0, err
+}

@@ -35,7 +35,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 		multiraft.NewOutboxTask(TreeAcquisitions, config.DeliverTreeAcquisitions),
 		multiraft.NewOutboxTask(TreeReleases.SelectRows(isTreeRefAcquired), config.DeliverTreeReleases),
 		collector.runRounds, expireLinks, expireLeases, markTemporaryLinks,
-		config.GetPolicies.followProtections, purgeExpired, usage.maintainIndex,
+		config.GetPolicies.followProtections, purgeExpired, forgetCreations, usage.maintainIndex,
 	}
 	machine := &fsm.Machine{
 		Kind: shard.Namespace, PrimaryTable: linkTable, MergeSetting: mergeProtections,
@@ -84,6 +84,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	oldestQuery.Handle(machine, refuseRankQuery)
 	creationQuery.Handle(machine, usage.serveCreations)
 	timesQuery.Handle(machine, usage.serveTimes)
+	forgetCreationCommand.Handle(machine, applyForgetCreation)
 	agedQuery.Handle(machine, usage.serveAged)
 	config.handleTrees(machine)
 	return multiraft.HostedMachine{Machine: machine, Tasks: tasks}

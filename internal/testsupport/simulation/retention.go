@@ -14,7 +14,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/control"
 )
 
-// One client writes, restores and reads files under a retention rule, and never deletes one. For each that disappears,
+// One client writes, restores, reads and deletes files under a retention rule. For each other one that disappears,
 // it requires that the rule may have allowed that by the true times of its requests. It shares no code with the rule.
 
 const (
@@ -23,6 +23,8 @@ const (
 	clockTolerance       = 150 * time.Millisecond
 	jumpedClockTolerance = clockTolerance + time.Second
 )
+
+var errRuleUnknown = errors.New("the node does not know the rule yet")
 
 // span holds the true times between which a request took effect. end is zero if it may do so at any time, or never.
 type span struct{ start, end time.Time }
@@ -37,6 +39,8 @@ type retainedFile struct {
 	isRestoredAtOnce bool
 	// writes, restores and reads hold the acknowledged requests. writes includes restores.
 	writes, restores, reads []span
+	// deletion is the client's delete. Its start is zero without one.
+	deletion span
 	// missedAt is the end of the first listing that lacked the file.
 	missedAt  time.Time
 	isChecked bool
@@ -73,7 +77,8 @@ func (s *simulation) startRetentionClient() *retentionClient {
 func (c *retentionClient) runRequests(ctx context.Context) {
 	for c != nil && core.Sleep(ctx, drawDuration(50*time.Millisecond, 500*time.Millisecond)) {
 		c.checkDeletes()
-		choose(c.createDirectory, c.createDirectory, c.addFile, c.rewriteFile, c.readFile, c.readFile, c.togglePause)()
+		choose(c.createDirectory, c.createDirectory, c.addFile, c.rewriteFile, c.readFile, c.readFile, c.togglePause,
+			c.replaceFiles)()
 	}
 }
 
@@ -89,7 +94,7 @@ func (c *retentionClient) timeRequest(request nodeFunction) span {
 // chooseFile returns nil if no file is known to exist.
 func (c *retentionClient) chooseFile() *retainedFile {
 	existing := slices.DeleteFunc(slices.Clone(c.files), func(file *retainedFile) bool {
-		return len(file.writes) == 0 || !file.missedAt.IsZero()
+		return len(file.writes) == 0 || !file.missedAt.IsZero() || file.isChecked
 	})
 	if len(existing) == 0 {
 		return nil
@@ -114,6 +119,27 @@ func (c *retentionClient) createFile(directory core.Path) {
 	}
 	file.creation = c.writeFile(file, core.Precondition{MustNotExist: true}, file.isRestoredAtOnce)
 	c.files = append(c.files, file)
+}
+
+// replaceFiles adds a file to a directory, and deletes its other files.
+func (c *retentionClient) replaceFiles() {
+	sibling := c.chooseFile()
+	if sibling == nil {
+		return
+	}
+	c.createFile(sibling.directory)
+	for _, file := range c.files[:len(c.files)-1] {
+		if file.directory != sibling.directory || file.isChecked || !file.missedAt.IsZero() {
+			continue
+		}
+		file.isChecked = true
+		file.deletion = c.timeRequest(func(ctx context.Context, n *node.Node) error {
+			if n.Mirror.ListPolicies().FindRetention(file.path) == nil || !n.Endpoint.Versions().IsActive(core.Version5) {
+				return errRuleUnknown
+			}
+			return n.Volume.Delete(ctx, volume.DeleteRequest{Path: file.path})
+		})
+	}
 }
 
 func (c *retentionClient) rewriteFile() {
@@ -149,7 +175,7 @@ func (c *retentionClient) readFile() {
 	}
 	read := c.timeRequest(func(ctx context.Context, n *node.Node) error {
 		if n.Mirror.ListPolicies().FindRetention(file.path) == nil {
-			return errors.New("the node does not know the rule yet")
+			return errRuleUnknown
 		}
 		_, err := n.Volume.Stat(ctx, file.path)
 		return err
@@ -235,7 +261,7 @@ func (c *retentionClient) findReasonToKeep(file *retainedFile, isListed map[core
 	}
 	for _, other := range c.files {
 		for _, write := range other.writes {
-			if other.directory == file.directory && write.hasEndedBefore(expiry) && write.start.After(lastWrite) {
+			if other.directory == file.directory && other.deletion.start.IsZero() && write.hasEndedBefore(expiry) && write.start.After(lastWrite) {
 				lastWrite = write.start
 			}
 		}
@@ -260,7 +286,7 @@ func (c *retentionClient) countLaterDirectories(
 		isRestored := len(file.restores) > 0 && file.restores[0].hasEndedBefore(expiry)
 		if !isOlder && !isRestored && !file.isRestoredAtOnce && file.creation.start.Before(deleted.missedAt) {
 			mayBeLater[file.directory] = true
-		} else if (isOlder || isRestored) && isListed[file.path] {
+		} else if (isOlder || isRestored) && (isListed[file.path] || c.hasOutlivedDelete(file, isListed)) {
 			isExcluded[file.directory] = true
 		}
 	}
@@ -270,4 +296,11 @@ func (c *retentionClient) countLaterDirectories(
 		}
 	}
 	return count
+}
+
+// hasOutlivedDelete reports whether the client has deleted deleted, and its directory has not been empty since.
+func (c *retentionClient) hasOutlivedDelete(deleted *retainedFile, isListed map[core.Path]bool) bool {
+	return !deleted.deletion.end.IsZero() && slices.ContainsFunc(c.files, func(file *retainedFile) bool {
+		return file.directory == deleted.directory && isListed[file.path] && file.creation.hasEndedBefore(deleted.deletion.start)
+	})
 }
