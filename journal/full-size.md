@@ -183,3 +183,5 @@ elections followed a timeout or a lost quorum. The limits in the routers protect
 
 Shards now have six voters, large files are coded during their upload, pull storms use relays, and coordinators [refuse an overload](overload.md). What does each of
 those do on separate machines, and what must be fixed before a run on 400 hosts? The set-up is the same.
+
+A second run asks whether the faster moves spread a fill, and whether [stripes](hot-ranges.md) give one prefix four times the rate of one leader.
