@@ -164,7 +164,7 @@ func (l *treeLink) send(ctx context.Context) (err error) {
 	if l.unresolved != nil {
 		return l.sendWithKey(ctx, l.unresolved)
 	}
-	_ = l.save.client.runWrite(wire.Link, 0, func(write *writeState) error {
+	_ = l.save.client.runWrite(wire.Link, l.save.root.TotalSize, func(write *writeState) error {
 		if err = l.sendWithKey(ctx, write); write.mayHaveApplied {
 			l.unresolved = write
 		}

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -225,6 +226,25 @@ func TestTrees(t *testing.T) {
 		_, err := losing.SaveTree(ctx, "job/lost", testFiles{"a": []byte("lost")}.buildSource(), options)
 		require.NoError(t, err)
 		require.True(t, isLost.Load())
+	})
+
+	t.Run("the key of an unanswered first request outlasts the upload", func(t *testing.T) {
+		var firstHeader atomic.Pointer[http.Header]
+		losing := newJob(t, func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.Header.Get(wire.DeployHeader) == "" {
+				return false
+			}
+			if firstHeader.CompareAndSwap(nil, &r.Header) {
+				panic(http.ErrAbortHandler)
+			}
+			assert.Equal(t, firstHeader.Load().Get(wire.KeyHeader), r.Header.Get(wire.KeyHeader))
+			return false
+		})
+		start := time.Now()
+		saved := saveFiles(t, losing, "job/slow", generateFiles(7, 0), "")
+		expires, err := strconv.ParseInt(firstHeader.Load().Get(wire.KeyExpiresHeader), 10, 64)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, expires, start.Add(minKeyLifetime).Unix()+saved.Size/minUploadRate)
 	})
 
 	t.Run("an ended lease is replaced", func(t *testing.T) {
