@@ -40,7 +40,7 @@ Git trusts the size and times of a file unless it is as new as its index. Each r
 | `touch -r`, `cp -p`, or tar restores the modification time | The change time and the inode are part of the key. |
 | A write in the same clock tick as the previous one | The change time must precede `CLOCK_REALTIME_COARSE`, from which the kernel takes it. `time.Now` runs ahead of that clock, so it would need a guessed margin. |
 | Only the first write to a mapped page changes the time | A read lease, which the kernel refuses while any program can write, is taken before the hash. |
-| NFS has another clock; tmpfs may not notice a write to a mapping | Only four local file systems get records. |
+| NFS has another clock; tmpfs may not notice a write to a mapping | Only ext4, XFS and Btrfs get records. We first allowed OverlayFS too, but the test of mappings fails there: the lease is granted once the mapped file is closed. Only ext4 and OverlayFS were tested. |
 | A power loss keeps the times and loses the bytes | The boot ID is part of the index's name. |
 
 An extraction records its files too: nobody else writes in the staging directory, so it reads the clock once, before the rename.

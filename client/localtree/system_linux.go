@@ -21,14 +21,15 @@ func readChangeClock() changeClock {
 	return changeClock(now.Nano())
 }
 
-// recordsChanges excludes remote file systems, and tmpfs, on which a write through a mapping may change no time.
+// recordsChanges excludes remote file systems; tmpfs, on which a write through a mapping may change no time; and
+// OverlayFS, on which hasNoWriter misses a mapping whose file was closed.
 func recordsChanges(file *os.File) bool {
 	var status unix.Statfs_t
 	if unix.Fstatfs(int(file.Fd()), &status) != nil {
 		return false
 	}
 	switch uint32(status.Type) {
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC:
 		return true
 	}
 	return false
