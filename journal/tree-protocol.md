@@ -25,7 +25,7 @@ No node keeps state between requests, so each may go to another one, and may be 
 
 ## A save
 
-1. The client builds all nodes, and tries the `PUT` without a lease. An unchanged tree ends here, after one request of about 500 bytes.
+1. The client builds all nodes, and tries the `PUT` without a lease. An unchanged tree ends here.
 2. It opens a lease, and reads those nodes of the base that its own tree lacks, unless it has them cached. That gives the changed files.
 3. It stages the new leaves in parallel requests, with a proof for each changed file, or its bytes below 1 KiB. It repeats the refused leaves with the bytes of the missing files.
 4. It stages the nodes above, and links the root.

@@ -91,8 +91,9 @@ measure_saves() {
   version=4 base=3 measure_row "$1: 3% clustered" 1 1 "$2"
 }
 
+# measure_reads LABEL COUNT COMMAND
 measure_reads() {
-  measure_row "$1" "$jobs" "$jobs" "$2"
+  measure_row "$1" "$2" "$2" "$3"
   diff -r --no-dereference tree "$readers/out-1"
   find "$readers" -maxdepth 1 -name 'out-*' -print0 | xargs -0 -n 1 -P "$jobs" rm -rf
 }
@@ -100,16 +101,16 @@ measure_reads() {
 # shellcheck disable=SC2016
 measure_recursive() {
   measure_saves 'put -r' '"$DEDUPVOL" put -q -r tree "$prefix/recursive/$version"'
-  measure_row 'cp -r' 1 1 '"$DEDUPVOL" cp -q -r "$prefix/recursive/4" "$prefix/recursive/copy"'
-  measure_row 'rm -r' 1 1 '"$DEDUPVOL" rm -q -r "$prefix/recursive/copy"'
 }
 
 # shellcheck disable=SC2016
 measure_tar() {
   list_files | append_line
   measure_row 'tar.zst: any save' 1 1 'tar -C tree -cf - . | zstd -q -T0 | "$DEDUPVOL" put -q - "$prefix/tar"'
-  measure_reads "tar.zst: $jobs reads" \
-    'mkdir "$readers/out-$job" && "$DEDUPVOL" get "$prefix/tar" - | zstd -qd | tar -C "$readers/out-$job" -xf -'
+  local get='mkdir "$readers/out-$job" && "$DEDUPVOL" get "$prefix/tar" - | zstd -qd | tar -C "$readers/out-$job" -xf -'
+  measure_reads "tar.zst: $jobs reads" "$jobs" "$get"
+  measure_reads "tar.zst: $jobs reads again" "$jobs" "$get"
+  measure_reads 'tar.zst: 1 read' 1 "$get"
 }
 
 # shellcheck disable=SC2016
@@ -119,11 +120,13 @@ measure_tree() {
   measure_row 'tree: unchanged, no cache' 3 1 '"$DEDUPVOL" put -q --tree tree "$prefix/tree/4"'
   measure_row 'tree: cp' 10 1 '"$DEDUPVOL" cp -q "$prefix/tree/4" "$prefix/tree/copy-$job"'
   measure_row 'tree: rm' 10 1 '"$DEDUPVOL" rm -q "$prefix/tree/copy-$job"'
-  measure_reads "tree: $jobs reads" "$get"
-  measure_reads "tree: $jobs reads again" "$get"
+  measure_reads "tree: $jobs reads" "$jobs" "$get"
+  measure_reads "tree: $jobs reads again" "$jobs" "$get"
+  measure_reads 'tree: 1 read' 1 "$get"
   "$DEDUPVOL" get -q -r --cache-dir "$readers/cache" "$prefix/tree/3" "$readers/out-0"
-  seq "$jobs" | xargs -P "$jobs" -I{} cp -al "$readers/cache" "$readers/cache-{}" # Each job has its own agent.
-  measure_reads "tree: $jobs reads, 3% new" "$get"' --cache-dir "$readers/cache-$job" --cache-size 100GiB'
+  seq 0 "$jobs" | xargs -P "$jobs" -I{} cp -al "$readers/cache" "$readers/cache-{}" # Each job has its own agent.
+  measure_reads "tree: $jobs reads, 3% new" "$jobs" "$get"' --cache-dir "$readers/cache-$job" --cache-size 100GiB'
+  measure_reads 'tree: 1 read, 3% new' 1 "$get"' --cache-dir "$readers/cache-0" --cache-size 100GiB'
   [[ -w /dev/fuse ]] || return 0
   (cd tree && find . -type f -print0) | sort -z | perl -0 -ne 'print if $. % 50 == 0' >selected
   local mount='mkdir -p "$readers/mount-$job" && TMPDIR=$readers "$DEDUPVOL" mount --prefetch-list "$prefix/list" "$prefix/tree/4" \
