@@ -26,12 +26,13 @@ func (n *Node) buildMachines() []multiraft.HostedMachine {
 	return []multiraft.HostedMachine{
 		namespaceMachine,
 		index.NewMachine(index.MachineConfig{
-			Tasks:       slices.Concat(n.Maintenance.ListIndexTasks(), n.Repairer.ListTasks()),
-			Watermark:   n.watermark,
-			Silence:     n.Endpoint.Silence(),
-			PollRepair:  n.Repairer.PollRepair,
-			IsFarBehind: func() bool { return n.Repairer.IsFarBehind() && n.Endpoint.Versions().IsActive(core.Version5) },
-			GetTopology: n.Repairer.GetTopology,
+			Tasks:        slices.Concat(n.Maintenance.ListIndexTasks(), n.Repairer.ListTasks()),
+			Watermark:    n.watermark,
+			Silence:      n.Endpoint.Silence(),
+			PollRepair:   n.Repairer.PollRepair,
+			IsFarBehind:  func() bool { return n.Repairer.IsFarBehind() && n.Endpoint.Versions().IsActive(core.Version5) },
+			GetTopology:  n.Repairer.GetTopology,
+			LostContents: n.Repairer.YieldLostContents,
 		}),
 		n.Control.NewMachine(n.removeDisplacedMembers, n.completeRemovals),
 	}

@@ -29,6 +29,8 @@ type Progress struct {
 	sourcelessStreak, failureStreak streak.Streak
 	// requested has the core.Fingerprint of each requested repair that QueuedCount includes.
 	requested sync.Map
+	// lost maps the core.Fingerprint of each requested repair whose last attempt found no source to its *requestWorker.
+	lost sync.Map
 }
 
 func (p *Progress) addRequest(fingerprint core.Fingerprint) {
@@ -61,6 +63,15 @@ func (r *Repairer) HasLostContent() bool {
 	return r.Progress.sourcelessStreak.IsPersistent(reportThreshold) && r.Progress.QueuedCount.Load() > 0
 }
 
+// YieldLostContents yields the contents of the shards that this node leads whose requested repair has found no source.
+func (r *Repairer) YieldLostContents(yield func(core.Fingerprint) bool) {
+	r.Progress.lost.Range(func(fingerprint, _ any) bool { return yield(fingerprint.(core.Fingerprint)) })
+}
+
+func isSourceless(err error) bool {
+	return errors.Is(err, core.ErrContentMissing) || errors.Is(err, core.ErrCorrupt)
+}
+
 // HasFailingRepairs reports whether queued repairs or conversions keep failing for another reason.
 func (r *Repairer) HasFailingRepairs() bool {
 	// While saves arrive, some conversion is always queued.
@@ -70,7 +81,7 @@ func (r *Repairer) HasFailingRepairs() bool {
 }
 
 func (p *Progress) countFailure(err error) {
-	if errors.Is(err, core.ErrContentMissing) || errors.Is(err, core.ErrCorrupt) {
+	if isSourceless(err) {
 		p.SourcelessCount.Add(1)
 		p.sourcelessStreak.RecordFailure(reportThreshold)
 	} else {

@@ -31,6 +31,10 @@ type requestWorker struct {
 // repairRequested is the task that empties the index's repair queue.
 func (r *Repairer) repairRequested(ctx context.Context, leader *multiraft.Leader) {
 	worker := &requestWorker{Repairer: r, warning: rate.Sometimes{Interval: retryInterval}}
+	defer r.Progress.lost.Range(func(fingerprint, _ any) bool {
+		r.Progress.lost.CompareAndDelete(fingerprint, worker)
+		return true
+	})
 	defer worker.running.Wait()
 	// The requests of a failed disk share seeks only if a whole pass is ordered together.
 	var requests []index.RepairRequest
@@ -103,6 +107,11 @@ func (w *requestWorker) startRequests(ctx context.Context, requests []index.Repa
 func (w *requestWorker) runRequest(ctx context.Context, request index.RepairRequest, target goal) {
 	for {
 		_, err := w.repairContent(ctx, target)
+		if isSourceless(err) {
+			w.Progress.lost.Store(request.Fingerprint, w)
+		} else if err == nil {
+			w.Progress.lost.Delete(request.Fingerprint)
+		}
 		w.isPassFailing.Store(err != nil)
 		w.backgroundSlots.Release(1)
 		if ctx.Err() != nil {

@@ -131,3 +131,19 @@ func TestSaveRestoresALostFileThatFsckNames(t *testing.T) {
 		f.waitForEntries(treeEntryCount + 4)
 	})
 }
+
+func TestMarkedTreeAsksForAFileThatRepairHasFoundLost(t *testing.T) {
+	runWithNodes(t, 8, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Minute) // The balancer adds the voters.
+		f.mustSaveTree("a", "first")
+		f.waitForEntries(treeEntryCount)
+		f.deleteBlobs(sha256.Sum256([]byte("first")))
+		_, err := f.node.Fsck.RunAndRepair(t.Context(), false)
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		f.openedCount = 0
+		f.mustSaveTree("a", "first")
+		require.Equal(t, 1, f.openedCount)
+		f.waitForEntries(treeEntryCount)
+	}, withDefaultEpochs)
+}

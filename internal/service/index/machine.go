@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -29,6 +30,8 @@ type MachineConfig struct {
 	IsFarBehind func() bool
 	// GetTopology returns the current members.
 	GetTopology func() *redundancy.Topology
+	// LostContents yields what the repairs of this node have found to be lost.
+	LostContents iter.Seq[core.Fingerprint]
 }
 
 // NewMachine returns the index state machine.
@@ -87,7 +90,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 		return evaluateOutagePage(reader, config.GetTopology(), key, outage), nil
 	})
 	handleSubtrees(machine)
-	collectMargins := handleMargins(machine, config.GetTopology)
+	collectMargins := config.handleMargins(machine)
 	RefScanner.Handle(machine, refsum.MergeSources(scanRefs, scanSubtreeRefs))
 	BlobResolver.Handle(machine, func(reader *fsm.Reader, key shard.Key, id [16]byte) bool {
 		entry, _ := getEntry(reader, key)

@@ -1,13 +1,13 @@
 package index
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -44,7 +44,7 @@ type marginPage struct {
 }
 
 // MarginReport names the content that has had the full margin, and that may not survive the loss of one host besides
-// the nodes Impaired.
+// the nodes Impaired. It also names what repair has found to be lost, so that a save restores it.
 type MarginReport struct {
 	Impaired   []core.NodeID
 	Exceptions []core.Fingerprint
@@ -82,12 +82,19 @@ func deleteDegradedRow(tx *fsm.Transaction, key shard.Key, listed core.Content) 
 }
 
 // handleMargins registers the queries, and returns the task that the collection needs.
-func handleMargins(machine *fsm.Machine, getTopology func() *redundancy.Topology) multiraft.Task {
+func (c MachineConfig) handleMargins(machine *fsm.Machine) multiraft.Task {
 	marginPageQuery.Handle(machine, func(
 		_ context.Context, reader *fsm.Reader, start shard.Key, request *marginRequest,
 	) (marginPage, error) {
-		removed := getTopology().ListNodes(func(member core.Member) bool { return member.Role == core.Removed })
-		return findExceptions(reader, start, slices.Concat(request.Impaired, removed)), nil
+		removed := c.GetTopology().ListNodes(func(member core.Member) bool { return member.Role == core.Removed })
+		page := findExceptions(reader, start, slices.Concat(request.Impaired, removed))
+		for lost := range c.LostContents {
+			if key := EncodeKey(lost); key >= start && (page.End == "" || key < page.End) && len(page.Exceptions) <= maxExceptionCount {
+				page.Exceptions = append(page.Exceptions, lost)
+			}
+		}
+		slices.SortFunc(page.Exceptions, func(a, b core.Fingerprint) int { return bytes.Compare(a[:], b[:]) })
+		return page, nil
 	})
 	collector := &marginCollector{requests: make(chan marginCall)}
 	marginReportQuery.Handle(machine, collector.serveReport)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
-	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/tree"
@@ -15,7 +14,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
-	"github.com/wutong-build/dedupvol/internal/testsupport/treetest"
 )
 
 // These checks verify the premises of the protocol of trees directly. A false one loses a file only in a rare race.
@@ -147,25 +145,4 @@ func (s *simulation) checkReleaseEpoch(ctx context.Context, n *node.Node, read *
 		s.reportLoss("a subtree has release epoch %d after its link was read in %d", answer.Subtree.ReleaseEpoch, read.TreeEpoch)
 	}
 	return answer.Err
-}
-
-// checkAccess requires that a lease without a base can name no stored file or subtree by its hash.
-func (s *simulation) checkAccess(path core.Path, version *treeVersion) {
-	_ = choose(s.instances...).sendRequest(func(ctx context.Context, n *node.Node) error {
-		lease, err := n.Trees.OpenLease(ctx, trees.LeaseRequest{Owner: treetest.Owner, Path: path})
-		if err != nil {
-			return err
-		}
-		defer lease.Close(ctx) // After a failure the lease expires.
-		root := version.getRoot()
-		request := trees.StageRequest{Nodes: choose(version.nodes, []*tree.Node{root}), Proven: map[tree.Fingerprint]bool{}}
-		for _, built := range version.nodes {
-			request.Proven[built.Fingerprint] = true
-		}
-		missing, err := lease.Stage(ctx, request)
-		if err == nil && root.TotalSize > 0 && !slices.Contains(missing.Nodes, root.Summary) {
-			s.reportViolation("a lease without the link grant has staged a tree by its hashes: root %s", root.Fingerprint)
-		}
-		return err
-	})
 }

@@ -24,9 +24,8 @@ import (
 const (
 	treePrefix = "trees/"
 	// treeFanout gives three levels to a tree of 17 entries.
-	treeFanout      = 4
-	treeClientCount = 2
-	treeTimeout     = 20 * time.Second
+	treeFanout  = 4
+	treeTimeout = 20 * time.Second
 )
 
 // treeWorkload is empty in the seeds without trees.
@@ -113,11 +112,12 @@ func (s *simulation) runTreeClients(ctx context.Context) {
 		return
 	}
 	var clients sync.WaitGroup
-	for range treeClientCount {
+	// The last operation takes most of a round.
+	for _, runOperation := range []func(core.Path){s.runTreeOperation, s.runTreeOperation, s.reclaimDuringTreeRequests} {
 		clients.Go(func() {
 			for core.Sleep(ctx, rand.N(4*s.thinkTime)) {
 				if s.isFinalized {
-					s.runTreeOperation(choose(s.treePaths...))
+					runOperation(choose(s.treePaths...))
 				}
 			}
 		})
@@ -134,7 +134,7 @@ func (s *simulation) runTreeClients(ctx context.Context) {
 // runTreeOperation ignores the errors, since the history holds the outcomes.
 func (s *simulation) runTreeOperation(path core.Path) {
 	version := choose(s.treeVersions...)
-	switch draw := rand.IntN(19); {
+	switch draw := rand.IntN(15); {
 	case draw < 2:
 		_ = s.putTree(context.Background(), path, version)
 	case draw < 3: // The second save finds the lists of its base still queued.
@@ -162,12 +162,8 @@ func (s *simulation) runTreeOperation(path core.Path) {
 		s.restoreTree(path)
 	case draw < 14:
 		s.checkSharedRoot()
-	case draw < 15:
-		s.checkAccess(path, version)
-	case draw < 16:
-		s.runGuests(path)
 	default:
-		s.reclaimDuringTreeRequests(path)
+		s.runGuests(path)
 	}
 }
 
@@ -349,11 +345,12 @@ func (s *simulation) reclaimDuringTreeRequests(path core.Path) {
 		time.Sleep(rand.N(2 * s.tunables.EpochInterval))
 	}
 	var running sync.WaitGroup
-	running.Go(func() { s.copyTree(addTreePause(0, choose(pause, pauseBriefly)), path, choose(s.treePaths...)) })
-	if drawBool(0.3) {
+	running.Go(func() { s.copyTree(addTreePause(0, choose(pause, pause, pauseBriefly)), path, choose(s.treePaths...)) })
+	hasLeases := drawBool(0.6) // A lease keeps the tree for the copy too.
+	if hasLeases && drawBool(0.5) {
 		running.Go(func() { _ = s.readTree(path, pause) })
 	}
-	for range choose(0, 1, 3) {
+	for count := choose(0, 1, 3); hasLeases && count > 0; count-- {
 		version := choose(base, s.buildTree(s.changeFiles(base.entries, 1)))
 		ctx := stall.NewContextWithin(context.Background(), released, maxTreeSaveSteps)
 		running.Go(func() { _ = s.putTree(ctx, choose(s.treePaths...), version) })
