@@ -1,6 +1,6 @@
 # When a tree's save may skip the probes
 
-This is part of the [design of trees](tree-reclamation.md). It is an argument, and neither the model nor a measurement has checked it.
+This is part of the [design of trees](tree-reclamation.md). [The manual](../docs/internals/trees.md#durability) has the rules and the argument. The model does not cover them.
 
 ## Problem
 
@@ -17,74 +17,38 @@ hosts, some host is always down, and some new content always has just two replic
 | Publish all content that tolerates fewer than two failures | That includes all new content: over 100,000 fingerprints at the peak. |
 | **A mark on each subtree for the new content, and a report of the few contents that have since lost their margin** | Chosen. |
 
-## The mark
+## What the implementation changed
 
-A content has the *full margin* if its listed blobs tolerate two failures: three replicas, or k+2 fragments, on distinct hosts. A subtree entry is *marked* if each content below
-it, nodes included, has at some time been listed and confirmed with the full margin.
-
-- `Stage` marks a node if each of its children is marked, lies below a marked subtree, or was just probed or sealed with the full margin. From 8 hosts on, a tree's save waits
-  for the third replica of its new content until the hedge delay, so that this is the rule.
-- The mark reaches the subtree entry with the registration, a second or two later. The hold and the root's link therefore have it too, and an unchanged save asks no index shard.
-- After a check that found the full margin below an unmarked node, the new link has the mark, and `MarkMargin` gives it to the entries. The save does not wait for that.
-- A mark stores control's suspension version plus one, and is void under any other. A forced recovery thus clears all marks.
-
-Content below a mark cannot be reclaimed, and rule 9 trims only down to a complete scheme. Its list loses the full margin only if the cluster shrinks or fills. The `Relist` that
-does so puts the entry in a table of *degraded* entries, until its margin returns or it is reclaimed.
-
-## The report
-
-A node is *impaired* if control finds it suspect, dead or stopping, if it has an offline disk, or if it has not audited its blobs since its start. The leader of the first index shard sends
-that set to all index leaders, at most once an epoch and only on request. Each answers after a linearizable read with its *exceptions*:
-
-- the degraded entries;
-- the entries with the full margin whose blobs on unimpaired nodes lack P1's margin: two replicas, or k+1 fragments. A queued repair counts as one more missing blob, as for `ok-to-stop`.
-
-A leader finds them as `EvaluateOutage` does. It scans only if two impaired nodes are listed, and keeps the result while the set and its rows for those nodes are the same. The *margin report* has the impaired
-nodes and up to 4,096 exceptions. It is *incomplete* if there are more, or if a shard has not answered.
-
-A report is *usable* for 3 epochs of the monotonic clock from the coordinator's request for it, and its collection starts no more than one epoch before that. It is not usable if it is incomplete, if the coordinator
-knows two impaired nodes that it lacks, or below 8 hosts. A node refreshes its copy in the background while it saves trees.
-
-## The check before `Link`
-
-| State | Action |
-|---|---|
-| The root is marked, and a usable report has no exception | Nothing. |
-| It has exceptions | Read the nodes, and probe the contents that are exceptions. The node caches the verdict by root and set of exceptions. |
-| The root is not marked | Descend through the unmarked nodes, and probe their contents. Treat each marked subtree as above. |
-| No usable report, or the save asks for verification | Look up and probe all contents, in batches. |
-
-A probe is that of a duplicate, so it hashes content without the full margin unless the save is a copy. What the same request has sealed or probed is not probed again. For content that lacks P1's margin,
-the answer lists the paths and the nodes, and the client sends their bytes and publishes again. A copy waits for a repair instead. A node whose subtree entry is [damaged](tree-operations.md#forced-recovery) is listed likewise.
-The check covers what the save itself staged hours ago too, and is repeated if the report has become unusable when `Link` returns.
-
-Below 8 hosts, content has two replicas, so every save and copy of a tree probes all of it.
-
-## Argument
-
-The promises assume any number of crashes and partitions, and one lost, corrupted or restored disk at a time.
-
-1. A content below a mark that is not degraded is listed with the full margin. Each listed blob was confirmed or sealed, by the mark and by rule 9.
-2. A host that is down still has its blobs, unless it has the one faulty disk. At most one of those blobs is therefore gone, and P1's margin remains. This needs no clock.
-3. On 1,000 hosts, one faulty disk at a time is too weak an assumption. The report therefore counts every impaired node as lost, and the content still has P1's margin. Only a failure within the
-   last 4 epochs, or one that nobody has detected, can take that away, and only together with another one among the same content's hosts. The content then still has a copy, and repair restores it.
-4. A content that the report names, or that is not below a mark, is probed as any duplicate is.
-
-The cost is step 3: a probe would have noticed that second failure at once. P2 does not depend on probes, P3 follows from the `Commit` before `Stage`, and P4 to P6 concern entries, which do not know about trees.
-A node's removal needs no check of confirmers here, because it ends only when no entry lists the node.
+| Planned | Built | Reason |
+|---|---|---|
+| A mark needs blobs that are listed and confirmed with the full margin. | Listed suffices. | Each listed blob was sealed once. One that is lost before the mark is no different from one that is lost after it. |
+| The third replica is listed after the `Commit`, as for a file. | The save waits up to 500 ms for its seal, and one `Commit` lists all three. | A second log entry on each shard, for each request. |
+| `MarkMargin` gives a mark to the subtrees that a check has verified. | Only the link gets it, and passes it to its root with its acquisition. | The next save takes its marks from the base. The nodes below stay unmarked in the index, which costs probes only if a later root lacks its mark again. |
+| A mark has one level. | It has two: complete, and with margin. | A base is evidence for its children only if no recovery has followed its link. One number now says both. |
+| The check covers what the save has staged, however recently. | A hold records that the save has confirmed all below it. That counts for 12 epochs. | Below 8 hosts a first save would have probed each file twice. |
+| A queued repair counts as one more lost blob. | It does not. | With one of 8 hosts stopped on a young cluster, 503 of 1,334 contents were exceptions. They had queued repairs and no missing blob, and the unchanged save sent 196 kB between nodes instead of 6 kB. |
+| | Content whose requested repair has found no source is an exception. | Without the previous rule, a save acknowledged a tree with a file that `fsck` had reported lost, and did not ask for it. |
+| A node with an offline disk, or without an audit since its start, is impaired. | Only a suspect, dead or removed one is. | The members' records do not show the others. They are the one faulty disk of the promises. |
+| A report may lack one impaired node that the coordinator knows. | It must have them all. | The collector starts again for a new one, which happens once for each failure. |
+| Nodes refresh their report in the background. | A save fetches it, once in 3 epochs. | No further task |
+| The leader queues the repair of each exception. | Not built | Two hosts that share a group share far more than the 4,096 contents of a report, so it would not end the fallback. |
 
 ## How often the probes are skipped
 
 An exception needs two impaired hosts with replicas of one content, or more with fragments. With 8 rings, a host shares groups of three with about 32 of 999 others. Five impaired hosts
-then have such a pair with a **calculated** chance of 28%, and the pair shares far more than 4,096 contents.
+then have such a pair with a **calculated** chance of 28%, and two with 3%. A host is impaired from its failure until its replicas are repaired, which begins after 3 minutes. Hosts that have been down
+for longer list nothing, and cost nothing. Restarts by zone form no pair.
 
-A dead host stops counting once its replicas are repaired, which takes the least redundant first. A suspect one is not repaired at all today. So one more trigger is needed: **an index leader queues the repair of each exception that it
-finds.** If a host goes down every 6 minutes beside four others, one in eight forms a pair. At a guessed minute for that repair, 2% of the time has no usable report. Restarts by zone form no pair.
+While there is a pair, each save of a tree looks up and probes all its contents. That writes no log entry. It is the cost of P1: the tree may have a file with one reachable replica.
 
-## Safety rule 7, as it will read
+## Measured
 
-> **A link is a write too.** Before `Link`, two distinct hosts freshly confirm or seal a replica. For an erasure code that needs k fragments, k+1 hosts confirm one. Otherwise the save takes the
-> client's bytes if it has them, or waits for a repair and probes again. `Link` names those hosts, and its leader withholds the acknowledgement if one has been removed. An *auxiliary* link needs only readable content.
-> **For a tree, this holds for each file and node, and the index lists their blobs first. A content needs no probe if it is below a marked subtree, and a usable margin report does not name it.**
+`TestWorkOfASaveFollowsItsChangeWhileAHostIsDown` has 8 nodes in one process, of which one is stopped, and 1,000 files in 334 nodes.
 
-A tree's `Link` and `Stage` name the distinct hosts of all their probes and seals.
+| Save | Bytes of all peer calls | Proposals |
+|---|---|---|
+| First | 972,000 | |
+| Unchanged | 6,400, with the collection of the report | Under 10 |
+| One file changed | Under a twentieth of the first | |
+
+[The measurements](tree-measurements.md) have real processes and 48,116 files.

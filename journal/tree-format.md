@@ -6,7 +6,7 @@ A tree is a Merkle graph whose nodes are ordinary content. Each node costs about
 Real directories fit neither: a `node_modules` has thousands with a few entries, and one with 21,231. The format must bound the depth
 and the size of a node, keep the nodes of unchanged parts, and let a server verify one node without reading the tree.
 
-`internal/core/tree` implements it, and `encoding.go` there has the grammar. No command uses it yet.
+`internal/core/tree` implements it, and `encoding.go` there has the grammar.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # Trees in audits, recovery and policies
 
-This is part of the [design of trees](tree-reclamation.md). The model covers none of it, and the [plan](tree-plan.md) says which parts exist.
+This is part of the [design of trees](tree-reclamation.md). The model covers none of it. [The manual](../docs/internals/trees.md#forced-recovery) has the rules.
 
 ## Problem
 
@@ -18,43 +18,41 @@ The options were a second audit for trees, or to let the existing one see more r
 
 | Subject | Decision |
 |---|---|
-| Lists against subtree entries | A scrub and `fsck` compare them. A list that is neither dropped, queued nor registered is dropped under rule 2: once the index has found it unregistered with a floor above the list's epoch. An entry whose list is missing is a finding, and is repaired as in a recovery. |
-| Use counts | A scrub and `fsck` compute them again from the lists of each group. |
-| `fsck` | It also reads each registered node, and compares its children with the list. It names the trees above a lost content. |
-| `find --sha256` | A ref's group has the lists that use it, and each list names its node. The subtree refs of that lead upward to links. The leaf gives the member's path. |
-| Splits and merges | The rows of a group have one key, as do those of a subtree, so they move together with their outbox rows and results. Lists, holds, subtree entries and subtree refs count toward a shard's size and its choice of a split key. |
-| Backpressure | A queued list counts with its own refs toward the outbox's limit, and `Stage` waits as `Link` does. |
-| Removal of a node | Lists name no blobs. A `Commit` that reports a retired node makes the save wait for the repair, before `Stage`. |
+| `find --sha256` | A ref's group has the lists that use it, and each list names its node. The subtree refs of that lead upward to links, and the leaf gives the member's path. A lender does not know its borrowers, so the search reads the whole group. A table of borrowers would cost every save for a rare request. |
+| Splits and merges | The rows of a group have one key, as do those of a subtree, so they move together with their outbox rows and results. Lists, holds, subtrees and subtree refs count toward a shard's size. |
+| Backpressure | A queued list counts as one row, so a shard can have about a million refs queued. To weigh it would need the weight in each acknowledgement. A delivery sends at most 1,024 refs for each index shard at a time, so that it ends within its timeout. |
+| Removal of a node | Lists name no blobs, and the index lists a member's blobs before `Stage`. A removal ends only when no entry lists the node, so `Stage` needs no check of its confirmers. |
 
 ## Forced recovery
 
-A recovery can lose or revive any of these records. The node's bytes are the authority, so lists can be made again.
+A recovery can lose or revive any record of a tree. To repair a graph while saves add to it would need a fence between any two steps, so trees are not saved or copied until `recover resume`.
 
-While reclamation is suspended, no subtree is reclaimed and no drop is delivered. A drop carries its shard's generation, as the deletion of a blob does. **Trees can be read and deleted then, but
-not saved or copied:** `OpenLease`, `Stage` and a tree's `Link` get 503, and reads take no lease. To repair a graph while saves add to it would need a fence between any two of the steps below.
-Those commands rest on many index shards, so they carry the suspension version under which their evidence was gathered, and a leader that knows a later one fences them.
+| Design | Verdict |
+|---|---|
+| Verify the trees, and refuse to resume beside a damaged one | It was the first state. One lost ref kept the whole cluster from reclaiming. |
+| Descend from the links, one level at a time, and clear the registration of all that is not reached | Planned. It needs the set of all reachable subtrees in one node's memory, and must close the leases of mounts. |
+| **Restore local invariants in scans: each live ref is in the index, each list is registered, and each subtree with refs has a list** | Built. It keeps one page in memory, and may repair garbage, which is then collected as usual. |
 
-`recover resume` does this before it ends the suspension:
+Three details came from the code.
 
-1. It raises all floors and closes all leases, so that no earlier evidence, acquisition or hold remains.
-2. It restores the ref of every link, and creates a subtree entry without a list where there is none.
-3. It goes down from those roots, one level at a time, and visits each subtree once. If the registered list exists and is not dropped, it restores each ref that the list uses. Otherwise it clears the registration,
-   reads the node, and stages it again under a lease of its own. A missing file gets an entry without blobs, as for a link, and is reported as lost.
-4. It clears the registration of every entry that step 3 did not reach, since the files below may be gone.
-5. It drops the lists that are not registered, and releases the refs that nothing names.
+- A list stores the size of each file. The restored entry of a lost file needs it, and the node's bytes may be lost too, since they share the shard of its subtree.
+- An unregistered list is registered again, not dropped and rebuilt. Its ref on the node's bytes restores their entry, and repair then finds the unlisted blobs.
+- A drop needs no generation. The shards already refuse the tasks of a leader that a recovery has replaced.
 
-The entry of an unreadable node has no list, and is set to *damaged* until one is registered. Its trees are reported. The recovery has voided all marks, so the
-[check before `Link`](tree-durability.md#the-check-before-link) finds that entry, and has the client stage the node again.
+We had planned to refuse the leases of readers too. With the local repair, their holds are refs like any other, and mounts continue.
+
+The check before `Link` does not use the flag of a damaged subtree. Under a void mark it requires a registered or held list for each node, which also covers a node
+whose bytes an ordinary file has brought back. The flag only lets the scrub and `fsck` tell damage from a list that is still queued.
 
 ## Policies
 
-A tree's link is a `core.File` with the fingerprint and size of the root node, and a new field `Tree` with its group, its [mark](tree-durability.md#the-mark), its total size, and its counts of entries and files.
+A tree's link is a `core.File` with the fingerprint and size of the root node, and a new field `Tree` with its group, its [mark](../docs/internals/trees.md#marks), its total size, and its counts of entries and files.
 
 | Subject | Decision |
 |---|---|
 | `du` and usage sums | One item, whose logical size is the root's `TotalSize`. Lists and holds count nothing. |
-| Quotas | `OpenLease` declares the total size, and is checked as the parts of an upload are. `Stage` refuses new content beyond that size plus the nodes and times, and `Link` is checked as any save. Sharing gives no discount. |
-| The trash | The trashed link keeps its root ref. A restore is a copy with the evidence of that link, and so includes the check of durability. |
+| Quotas | `OpenLease` checks the declared size. A tar stream has none, so each request also checks what the lease would then hold: the larger of its files and its leaves. `Link` is checked as any save. Sharing gives no discount. |
+| The trash | The trashed link keeps its root ref. A restore is a copy with the evidence of that link, and so includes the check of durability. A caller must opt in with `Target.AcceptsTree`, because S3 and the registry would take the root node for the bytes of a part or a layer. |
 | Retention and immutability | They see one link. A read of any member, and the renewal of a mount's lease, are reads of that link. Use as a base is not. |
 | A tree that is deleted while it is read | The lease keeps it, as a pin keeps a blob. It ends when its token loses `read`. |
 | Backup | One record has the link and its root. Under a lease, the backup walks the nodes, and stores them and the files as content. A node that the target has may have been an ordinary file, so only a node that this run has walked is skipped. `verify` walks them too. |

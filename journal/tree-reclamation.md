@@ -1,7 +1,7 @@
 # Keeping and freeing the files of a tree
 
-This protocol is checked by `model/trees.pml` and the simulation. No command uses it yet. Other entries cover
-[durability](tree-durability.md), [access](tree-access.md), [audits, recovery and policies](tree-operations.md), and the [order of work](tree-plan.md).
+This protocol is checked by `model/trees.pml` and the simulation. Other entries cover
+[durability](tree-durability.md), [access](tree-access.md), [audits, recovery and policies](tree-operations.md), and the [checks and what is left](tree-plan.md).
 
 ## Problem
 
@@ -51,7 +51,7 @@ The last row is what makes reuse cheap. One read of the previous version's link 
    hold on the node, and queues one acquisition for both. It carries the **lowest epoch** of that evidence. It is refused below the floor, and if the lease has ended.
    One command takes up to 64 nodes, and a node may name one that precedes it there. For a subtree that exists already, it writes only a hold. It skips what the lease holds already.
 5. After the [check of durability](tree-durability.md), `Link` writes the path, with the epoch of the evidence for the root. This is the linearization point.
-6. `CloseLease` ends the lease, and queues the release of up to 4,096 holds. The task that expires leases repeats it until none is left. Nobody waits for it.
+6. `CloseLease` ends the lease, and queues the release of up to 4,096 holds. The task that expires leases repeats it until none is left. A save waits at most 1 s for it.
 
 A fenced `Stage` or `Link` gathers its evidence again, and is sent under new IDs. The holds of earlier commands stay, so no earlier work is repeated.
 
@@ -99,9 +99,9 @@ That is at most 6.5 minutes after a delete, and 8.5 after a client's last reques
 
 ### Long and abandoned saves
 
-A lease lasts 2 minutes from its last `Stage`, which may be empty, by the shard's time. Its leader closes it afterwards, as it expires uploads. Evidence is taken
-just before each command, from the holds or the index, so the duration of a save affects no epoch, and delays no reclamation of other content. A wrong clock
-can only end a lease early, and the client then starts again. The files that it had uploaded are still linkable for `--reclaim-delay`.
+A lease lasts 12 epochs, or 2 minutes, from its last `Stage`, which may be empty. Its leader closes it afterwards. Evidence is taken
+just before each command, from the holds or the index, so the duration of a save affects no epoch, and delays no reclamation of other content. We first used
+the shard's time, and [a wrong clock prolonged a lease](bugs/tree-lease-outlived-a-clock-jump.md). If its lease ends, the client starts again. The files that it had uploaded are still linkable for `--reclaim-delay`.
 
 Whatever an abandoned save leaves is a pending blob, an entry without refs, or a hold. A mount or a long read takes a lease with one hold on the root.
 
