@@ -22,3 +22,30 @@ the cache that start far apart fall back to the replica hosts; that case was not
 
 One stream per block, rather than per read, costs a stream opening per MiB. In return failover,
 hedging, caching and redirects are all decisions about one block, and share one code path.
+
+## On 400 hosts
+
+2,000 agents read a layer of 256 MiB in [34 s](full-size.md), and half of the machines had finished after 12. We did not trace that run. By the code, four things fail once the cores are saturated:
+
+- A reader waits 50 to 400 ms for its route, and 400 ms for a cacher. After that it reads the blobs, so overload sends everybody to 20 hosts, whose hedges then decode from 16 fragments.
+- Each block comes from another random peer, which costs a handshake in a large cluster.
+- A block that has left its cacher is read from the blobs. The layer was just larger than the cache.
+- Each read takes 36 leases, and each cached block is a fresh allocation.
+
+## A tree of relays
+
+[Reads](../docs/internals/reads.md#pull-storms) describes the design. These alternatives were argued, not built:
+
+| Option | Why not |
+|---|---|
+| A chain | Every node would send one copy instead of none or two, but 400 hops take seconds to fill, and each slow node delays all later ones. |
+| A tree for each stripe of blocks | It evens out the sending, but every node then depends on more ancestors. |
+| A gossip of bitmaps, as in BitTorrent | Readers need their blocks in order, so the rarest block is of no use to them. |
+| Readers in lockstep instead of a spill | The slowest client would set the rate of all. |
+| Hotness by content | `aws s3 cp` reads 8 MiB ranges through many nodes. Each range would travel down the whole tree for one reader. |
+
+**A wrong guess.** The first timeout was 1.5 s plus 400 ms for each level. A root that sent each block after 1 s never reached it, and no spare parent can be ahead of the root, so
+`TestFaultyRelayCostsOnlyTime` took 21 s instead of 0.3. With 500 ms for each level, the root's children read the blobs instead. That costs two copies.
+
+On the simulated network, 15 relays lose 0 s when one is killed or sends wrong bytes, and 0.7 s when an inner one is paused or slow. No node then sends more than 3.6 copies.
+
