@@ -165,9 +165,11 @@ func (r *replica) skipHeartbeatResponse(received *message) (isSkipped bool) {
 func (r *replica) inspectResponse(received *message) {
 	switch {
 	case received.getType() == raftpb.MsgAppResp && received.Term > r.leadership.term:
-		// A recovering follower forced a new term. Nobody else is about to campaign.
-		r.failover.cause = causeRestart
-		_ = r.raft.Campaign()
+		// Unless the term is that of a successor, a recovering follower forced it, and nobody else is about to campaign.
+		if received.Term > r.leadership.term+1 || r.tickCount >= r.leadership.handoverEndTick {
+			r.failover.cause = causeRestart
+			_ = r.raft.Campaign()
+		}
 	case received.getType() == raftpb.MsgHeartbeatResp && r.getPeer(received.From).hasSnapshot:
 		// A heartbeat response carries the sender's durable, committed prefix, which matches the
 		// log of every later leader. This is how Raft learns the effect of a snapshot.
@@ -193,6 +195,9 @@ func (r *replica) dispatchMessage(raftMessage *raftpb.Message, write *logWrite) 
 		// The recovery handshake relies on a candidate remembering the term of every vote it got.
 		write.remote = append(write.remote, r.encodeMessage(raftMessage))
 	default:
+		if messageType == raftpb.MsgTimeoutNow && r.leadership != nil {
+			r.leadership.handoverEndTick = r.tickCount + saturatedTicks
+		}
 		r.store.sendMessages(r.encodeMessage(raftMessage))
 	}
 }

@@ -63,6 +63,9 @@ type leadership struct {
 	// lastOrderingTime is that of the last entry proposed, or zero.
 	lastOrderingTime shard.TimeSample
 
+	// handoverEndTick is the tick until which a successor may be campaigning.
+	handoverEndTick int
+
 	queuedReads  []*submission
 	readRounds   []readRound
 	readSequence uint64
