@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -56,18 +58,41 @@ func (s *simulation) stripeNewDirectory() {
 	directory := trashPrefix + core.Path(s.allocateName("growing")+"/")
 	paths := []core.Path{directory + "1/a", directory + "1/b", directory + "2"}
 	s.growingPaths = append(s.growingPaths, paths...)
+	listStale := s.newStaleListing(directory)
 	var clients sync.WaitGroup
 	for range 2 {
 		clients.Go(func() {
 			for range 4 {
 				time.Sleep(drawDuration(time.Millisecond, 200*time.Millisecond))
-				_ = choose(s.putFile, s.putFile, s.deleteFile, s.getFile, s.listFile)(choose(paths...))
+				_ = choose(s.putFile, s.putFile, s.deleteFile, s.getFile, s.listFile, listStale)(choose(paths...))
 			}
 		})
 	}
 	time.Sleep(drawDuration(time.Millisecond, 100*time.Millisecond))
 	s.stripeRange(directory, directory+":")
 	clients.Wait()
+}
+
+// newStaleListing returns a listFile of directory whose router knows only the present shards.
+func (s *simulation) newStaleListing(directory core.Path) func(core.Path) error {
+	n := choose(s.instances...).getNode()
+	if n == nil {
+		return s.listFile
+	}
+	descriptors := n.Router.Map().List(shard.Namespace)
+	return func(path core.Path) error {
+		return s.runRead(path, func(ctx context.Context, n *node.Node) (core.File, error) {
+			shards := &routing.Map{}
+			for _, descriptor := range descriptors {
+				shards.Update(descriptor)
+			}
+			listing, err := namespace.NewClient(n.Router.WithMap(shards)).List(ctx, core.ListRequest{Prefix: directory})
+			if index := slices.IndexFunc(listing.Files, func(file core.File) bool { return file.Path == path }); index >= 0 {
+				return listing.Files[index], nil
+			}
+			return core.File{}, cmp.Or(err, core.ErrNotFound)
+		})
+	}
 }
 
 // getStoredPath requires that n has just resolved path.
