@@ -62,6 +62,9 @@ type planInput struct {
 	isLearnerStuck bool
 	// isSurplus means that the shard should leave a crowded node without a delay (surplus.go).
 	isSurplus bool
+	// isNewAndBusy marks a busy shard that a split has just created. More shards cost their common leader more than one did,
+	// so it hands them over before their voters move.
+	isNewAndBusy bool
 	// hasNewLag means that all voters were current less than maxLagWait ago.
 	hasNewLag bool
 	// avoided is the node of the last stuck learner.
@@ -133,6 +136,8 @@ func (p *planInput) planAction() action {
 		return action{}
 	case countFunc(voters, p.isAvailable) < len(voters):
 		return action{operation: wait}
+	case p.isNewAndBusy && canHandOver && p.leaderCounts[successor] < p.leaderCounts[p.leader]:
+		return action{operation: transferLeadership, node: successor}
 	}
 	if hasCandidate {
 		if candidate = p.chooseReplacement(voters, candidate); p.isImprovement(voters, candidate) {

@@ -39,3 +39,10 @@ func TestFullestVoterMovesAlthoughEachZoneHasOne(t *testing.T) {
 		require.Equal(t, action{addLearner, 6, true}, p.planAction(), "shard %d", id)
 	}
 }
+
+func TestNewBusyShardLeavesItsLeaderBeforeItsVotersMove(t *testing.T) {
+	p := parsePlanInput(t, "voter leading loaded, voter leading loaded, voter loaded, spare")
+	require.Equal(t, action{addLearner, 4, true}, p.planAction())
+	p.isNewAndBusy = true
+	require.Equal(t, action{transferLeadership, 3, false}, p.planAction())
+}

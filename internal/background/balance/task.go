@@ -12,6 +12,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/ring"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -181,6 +182,8 @@ func (t *task) buildPlanInput(ctx context.Context, summary *mirrorSummary) (*pla
 		members: summary.members, rings: summary.rings, destination: t.destination, isCurrent: map[core.NodeID]bool{},
 		mayRebalance: (isPublished || t.destination != nil) && !status.IsFrozen, allowsEvenVoters: t.balancer.allowsEvenVoters(),
 		isSurplus: summary.isSurplus[descriptor.ID],
+		isNewAndBusy: t.resizer.isBusy && status.Term == fsm.InitialPosition.Term+1 && t.backoff == 0 && t.destination == nil &&
+			time.Since(t.startedAt) < minSlowTerm,
 		isLearnerStuck: descriptor.CountVoters() < len(descriptor.Replicas) &&
 			time.Since(t.changedAt) > t.LearnerTimeout,
 	}
