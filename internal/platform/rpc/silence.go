@@ -45,7 +45,8 @@ var pingMethod = NewMethod[codec.Empty, codec.Empty]("rpc.ping")
 // A verdict may be wrong, so it may only end a wait. It is safe for concurrent use.
 type SilenceDetector struct {
 	suspicionEstimator
-	endpoint *Endpoint
+	endpoint  *Endpoint
+	createdAt time.Time
 	// peers maps each core.NodeID that was ever checked to its *peerSilence.
 	peers sync.Map
 
@@ -57,13 +58,15 @@ type SilenceDetector struct {
 type peerSilence struct {
 	state     atomic.Int32
 	verdictAt atomic.Pointer[time.Time]
+	// lastFrameOffset is the time.Duration from SilenceDetector.createdAt to the peer's last frame, or zero.
+	lastFrameOffset atomic.Int64
 	// concluded is nil unless a check runs. SilenceDetector.mu guards it.
 	concluded chan struct{}
 }
 
 func newSilenceDetector(endpoint *Endpoint) *SilenceDetector {
 	pingMethod.Handle(endpoint, func(_ context.Context, empty *codec.Empty) (*codec.Empty, error) { return empty, nil })
-	return &SilenceDetector{endpoint: endpoint}
+	return &SilenceDetector{endpoint: endpoint, createdAt: time.Now()}
 }
 
 func (d *SilenceDetector) findPeer(node core.NodeID) *peerSilence {
@@ -74,9 +77,20 @@ func (d *SilenceDetector) findPeer(node core.NodeID) *peerSilence {
 
 // recordFrame ends the silence of node.
 func (d *SilenceDetector) recordFrame(node core.NodeID) {
-	if peer := d.findPeer(node); peer != nil && peer.state.Load() != peerResponsive {
+	peer := d.findPeer(node)
+	if peer == nil {
+		return
+	}
+	peer.lastFrameOffset.Store(int64(time.Since(d.createdAt)))
+	if peer.state.Load() != peerResponsive {
 		peer.state.Store(peerResponsive)
 	}
+}
+
+// HasRecentFrame reports whether node has sent a frame within GetExcessDelay. It knows only nodes that were ever checked.
+func (d *SilenceDetector) HasRecentFrame(node core.NodeID) bool {
+	peer := d.findPeer(node)
+	return peer != nil && time.Since(d.createdAt)-time.Duration(peer.lastFrameOffset.Load()) < d.GetExcessDelay()
 }
 
 // IsSilent reports whether a recent check has found node silent, and node has sent nothing since. It does not block.

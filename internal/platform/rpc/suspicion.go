@@ -37,6 +37,11 @@ func (e *suspicionEstimator) GetSuspicionDelay() time.Duration {
 	return computeSuspicionDelay(e.latency.GetMean())
 }
 
+// GetExcessDelay returns the part of GetSuspicionDelay above SuspicionDelay, which is zero unless most calls are slow.
+func (e *suspicionEstimator) GetExcessDelay() time.Duration {
+	return e.GetSuspicionDelay() - SuspicionDelay
+}
+
 // RecordCallLatency caps the sample, so that long polls and short bursts do not slow the detection of a failure.
 func (e *suspicionEstimator) RecordCallLatency(latency time.Duration) {
 	e.mu.Lock()

@@ -63,9 +63,11 @@ func (r *replica) reportElection() {
 }
 
 // awaitSuccessor has the followers check their leader. It returns once another node than suspect leads, or after successorTimeout.
-func (r *replica) awaitSuccessor(ctx context.Context, suspect core.NodeID) {
+// isOnlyLate means that the router's connection has not failed. In a slow cluster, a recent frame then replaces the check.
+func (r *replica) awaitSuccessor(ctx context.Context, suspect core.NodeID, isOnlyLate bool) {
 	current := r.view.Load()
-	if !current.isLeader { // The router may have tried a failed follower after the leader.
+	isAlive := isOnlyLate && r.store.endpoint.Silence().HasRecentFrame(current.leader)
+	if !current.isLeader && !isAlive { // The router may have tried a failed follower after the leader.
 		r.postFunction(func() { r.startLeaderCheck(true) })
 	}
 	timeout := time.After(routing.SuccessorTimeout)

@@ -22,7 +22,7 @@ func (s *Store) serveRequest(ctx context.Context, received *routing.Request) (*r
 	reply := &routing.Response{}
 	if r := s.findReplica(received.Shard); r != nil {
 		if received.Suspect != 0 {
-			r.awaitSuccessor(ctx, received.Suspect)
+			r.awaitSuccessor(ctx, received.Suspect, len(received.Operations) == 0)
 		}
 		switch current := r.view.Load(); {
 		case len(received.Operations) == 0 && received.WitnessGeneration != 0:

@@ -15,6 +15,8 @@ const (
 	SuccessorTimeout = 25 * time.Millisecond
 	// leaderProbeTimeout is how long a router waits for a follower before it asks another.
 	leaderProbeTimeout = 150 * time.Millisecond
+	// The parameters of computeBackoffDelay. The longest delay is about 0.5 s.
+	backoffDivisor, backoffLatencyFactor = 2, 4
 )
 
 // leaderWatch asks the followers of one shard who leads, for all late attempts on its presumed leader.
@@ -84,13 +86,19 @@ func (r *Router) removeWatch(leader watchedLeader, watch *leaderWatch) {
 func (r *Router) pollFollowers(ctx context.Context, leader watchedLeader) {
 	isLeader := func(member shard.Replica) bool { return member.Node == leader.node }
 	followers := slices.DeleteFunc(slices.Clone(leader.route.descriptor.Replicas), isLeader)
-	for ctx.Err() == nil {
+	for watchStart := time.Now(); ctx.Err() == nil; {
 		start := time.Now()
 		if len(followers) > 0 && r.probeFollower(ctx, leader, followers[rand.IntN(len(followers))].Node) {
 			return
 		}
-		core.Sleep(ctx, SuccessorTimeout-time.Since(start))
+		core.Sleep(ctx, max(SuccessorTimeout, r.computeBackoffDelay(start.Sub(watchStart)))-time.Since(start))
 	}
+}
+
+// computeBackoffDelay returns the pause before a router that has waited for a leader asks again. It is zero while the
+// node's other calls are fast. Each repetition causes signals and pings, which would keep a saturated cluster saturated.
+func (r *Router) computeBackoffDelay(waited time.Duration) time.Duration {
+	return min(waited/backoffDivisor, backoffLatencyFactor*r.endpoint.Silence().GetExcessDelay())
 }
 
 // probeFollower reports whether follower names a successor of leader, which the route then presumes. It ignores an

@@ -21,8 +21,9 @@ const (
 	// callTimeout bounds all attempts of one operation.
 	callTimeout = 10 * time.Second
 	// AttemptTimeout bounds one attempt.
-	AttemptTimeout    = 4 * time.Second
-	maxRetryDelay     = 50 * time.Millisecond
+	AttemptTimeout = 4 * time.Second
+	// minBackoffDelay bounds the delay between attempts until computeBackoffDelay exceeds it.
+	minBackoffDelay   = 50 * time.Millisecond
 	maxParallelShards = 32
 	// MaxRequestBytes bounds the keys and payloads of a request with several operations. It keeps a request within
 	// rpc.MaxFrameSize, and a log entry small enough for a merge.
@@ -101,7 +102,8 @@ func (r *Router) executeUntil(ctx context.Context, deadline time.Time, kind shar
 	for attempt := 0; len(calls) > 0; attempt++ {
 		// The first retries follow redirects, so they do not wait.
 		if attempt > 2 {
-			core.Sleep(ctx, min(time.Duration(attempt*attempt)*time.Millisecond/4, maxRetryDelay))
+			maxDelay := max(minBackoffDelay, r.computeBackoffDelay(callTimeout-time.Until(deadline)))
+			core.Sleep(ctx, min(time.Duration(attempt*attempt)*time.Millisecond/4, maxDelay))
 		}
 		if ctx.Err() != nil || (attempt > 0 && !time.Now().Before(deadline)) {
 			failCalls(kind, calls, errors.Join(cause, ctx.Err()))
