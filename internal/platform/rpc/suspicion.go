@@ -12,9 +12,10 @@ const (
 	lateFactor        = 4
 	maxSuspicionDelay = 150 * time.Millisecond
 	// latencySampleCount is about the number of attempts that the average covers.
-	latencySampleCount = 1024
-	// latencyLifetime is the time without an answered call after which the average is discarded.
-	latencyLifetime = 250 * time.Millisecond
+	latencySampleCount = 256
+	// latencyLifetime is the time without an answered call after which the average is discarded. It exceeds the
+	// stalls of a saturated node, which needs its average most.
+	latencyLifetime = 2 * time.Second
 )
 
 // suspicionEstimator decides when a caller suspects a peer that has not answered. In an overloaded cluster, a fixed
