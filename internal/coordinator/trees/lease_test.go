@@ -2,6 +2,7 @@ package trees_test
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -157,4 +158,18 @@ func TestRetentionCountsReadsAndRenewalsButNotBases(t *testing.T) {
 		require.Len(t, listing.Files, 2)
 		require.Equal(t, core.Path("cache/mounted"), listing.Files[0].Path)
 	}, withDefaultEpochs)
+}
+
+func TestHoldsAreFoundAmongMoreTargetsThanOneQueryTakes(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		lease := f.openLease("a", "")
+		stored, err := lease.PutFile(t.Context(), tree.Content{Size: 4}, strings.NewReader("held"))
+		require.NoError(t, err)
+		key, _ := namespace.ParseLeaseKey(string(lease.ID))
+		targets := append(make([]namespace.Target, 10_000), namespace.Target{Fingerprint: core.Fingerprint(stored.Fingerprint), Size: 4})
+		holds, err := namespace.NewClient(f.node.Router).FindHolds(t.Context(), key, targets)
+		require.NoError(t, err)
+		require.Len(t, holds.States, len(targets))
+		require.Equal(t, 10_000, slices.IndexFunc(holds.States, func(state namespace.HoldState) bool { return state.IsHeld }))
+	})
 }

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// maxStagedRefCount bounds the holds and children of one command.
-	maxStagedRefCount = 8192
+	// maxStagedRefCount bounds the holds, children and replaced nodes of one command, and so keeps it within
+	// routing.MaxRequestBytes.
+	maxStagedRefCount = 4096
 	// maxConfirmedCount bounds the contents that one request confirms at a time, at about 2 KiB each.
 	maxConfirmedCount = 4096
 	// maxReplacedCount bounds the nodes whose lists a command reads for one new node.
@@ -380,7 +381,7 @@ func (s *staging) sendItems(ctx context.Context, heldFiles []tree.Content) error
 			item.ReplacedNodes = node.replaced[:min(len(node.replaced), maxReplacedCount)]
 		}
 	}
-	countRefs := func(item namespace.StagedItem) int64 { return int64(1 + len(item.Children)) }
+	countRefs := func(item namespace.StagedItem) int64 { return int64(1 + len(item.Children) + len(item.ReplacedNodes)) }
 	for chunk := range batching.SplitBySize(items, maxStagedRefCount, countRefs) {
 		if err := s.sendStage(ctx, all.epoch, chunk); err != nil {
 			return err

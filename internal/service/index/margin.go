@@ -66,17 +66,18 @@ func (c *Client) GetMarginReport(ctx context.Context, impaired []core.NodeID) (M
 
 func hasFullMargin(content core.Content) bool { return content.GetScheme().ParityCount >= fullMargin }
 
-// updateDegradedRow follows a change of an entry's blobs from before to after.
+// updateDegradedRow follows a change of an entry's blobs from before to after. A row stays if a Commit restores the
+// margin, and is then no exception.
 func updateDegradedRow(tx *fsm.Transaction, key shard.Key, before, after core.Content) {
-	if hasFullMargin(after) {
-		deleteDegradedRow(tx, key, before)
-	} else if hasFullMargin(before) && tx.Version() >= core.Version5 {
+	if hasFullMargin(after) && !hasFullMargin(before) {
+		deleteDegradedRow(tx, key)
+	} else if hasFullMargin(before) && !hasFullMargin(after) && tx.Version() >= core.Version5 {
 		tx.Set(fsm.Row{Table: degradedTable, Key: key}, &codec.Empty{})
 	}
 }
 
-func deleteDegradedRow(tx *fsm.Transaction, key shard.Key, listed core.Content) {
-	if row := (fsm.Row{Table: degradedTable, Key: key}); !hasFullMargin(listed) && tx.Has(row) {
+func deleteDegradedRow(tx *fsm.Transaction, key shard.Key) {
+	if row := (fsm.Row{Table: degradedTable, Key: key}); tx.Has(row) {
 		tx.Delete(row)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 )
 
 func TestExceptionsHaveHadTheFullMarginAndLackOneSpareBlob(t *testing.T) {
@@ -33,4 +35,18 @@ func TestExceptionsHaveHadTheFullMarginAndLackOneSpareBlob(t *testing.T) {
 	requireExceptions([]core.Fingerprint{replicated})
 	relist(replicated, replicas[:2], append(replicas[:2:2], newLocations(12)...))
 	requireExceptions(nil)
+}
+
+func TestReclaimRemovesTheRowOfAnEntryThatACommitHasRestored(t *testing.T) {
+	f, fingerprint := newOutageFixture(t), core.Fingerprint{1}
+	replicas := f.commitReplicas(fingerprint, 1, 5, 9)
+	request := &relistRequest{ExpectedReplicas: replicas, Replicas: replicas[:2], IsFinal: true}
+	_, err := relistCommand.CallStandalone(f.shard, newCommandHeader(fingerprint), request)
+	require.NoError(t, err)
+	f.commitReplicas(fingerprint, 2, 6)
+	require.Empty(t, findExceptions(f.shard.NewReader(), "", nil).Exceptions)
+	_, err = reclaimCommand.CallStandalone(f.shard, fsm.Header{Key: EncodeKey(fingerprint), Epoch: 100}, &codec.Empty{})
+	require.NoError(t, err)
+	require.Empty(t, listRowIDs(f.shard.NewReader(), entryTable))
+	require.Empty(t, listRowIDs(f.shard.NewReader(), degradedTable))
 }

@@ -62,7 +62,7 @@ func (l blobLister) applyReclaim(tx *fsm.Transaction, key shard.Key, _ *codec.Em
 	coverage.Mark("entry reclaimed")
 	l.relistBlobs(tx, key, entry.ListLocations(), nil)
 	moveClassRow(tx, key, &entry, 0)
-	deleteDegradedRow(tx, key, entry.ToContent(DecodeKey(key)))
+	deleteDegradedRow(tx, key)
 	tx.Delete(fsm.Row{Table: entryTable, Key: key})
 	tx.Delete(makeUnreferencedRow(key, &entry))
 	tx.Counters().Subtract(entry.measureCounters())

@@ -81,8 +81,16 @@ func (c Client) CloseLease(ctx context.Context, lease LeaseKey) error {
 
 // FindHolds returns the lease, and the state of each of targets.
 func (c Client) FindHolds(ctx context.Context, lease LeaseKey, targets []Target) (Holds, error) {
-	request := &holdRequest{Lease: lease.ID, Targets: targets}
-	return holdQuery.Call(ctx, c.router, fsm.Header{Key: shard.Key(lease.Group)}, request)
+	const maxTargetCount = 8192 // It bounds one query.
+	count := min(len(targets), maxTargetCount)
+	request := &holdRequest{Lease: lease.ID, Targets: targets[:count]}
+	holds, err := holdQuery.Call(ctx, c.router, fsm.Header{Key: shard.Key(lease.Group)}, request)
+	if err != nil || count == len(targets) {
+		return holds, err
+	}
+	remaining, err := c.FindHolds(ctx, lease, targets[count:])
+	holds.States = append(holds.States, remaining.States...)
+	return holds, err
 }
 
 // ListRefsCall reads the child list Request of the group Key. Its answer is no evidence.
