@@ -301,6 +301,7 @@ func (c *retentionClient) countLaterDirectories(
 // hasOutlivedDelete reports whether the client has deleted deleted, and its directory has not been empty since.
 func (c *retentionClient) hasOutlivedDelete(deleted *retainedFile, isListed map[core.Path]bool) bool {
 	return !deleted.deletion.end.IsZero() && slices.ContainsFunc(c.files, func(file *retainedFile) bool {
-		return file.directory == deleted.directory && isListed[file.path] && file.creation.hasEndedBefore(deleted.deletion.start)
+		return file.directory == deleted.directory && isListed[file.path] &&
+			file.creation.hasEndedBefore(deleted.deletion.start.Add(time.Nanosecond))
 	})
 }
