@@ -85,8 +85,9 @@ An earlier search for six voters was stopped at 240 million states. Sorting the 
 The model passes for an even number with one report fewer, because two quorums then share two voters, of which only one was rolled back. So it says little about the threshold,
 and the search of the changes is the check that matters. A mutation that replaces voters by promotion survived 400 seeds, since its gap is so short; a test of the planner catches it.
 
-That search also found a gap in the old rule, which remains. While a shard shrinks from three voters to two, S asks only the other one, which may lack the last commits of S and the
-removed voter. That needs a cluster that is drained to two hosts, and a rollback within the same moment.
+That search also found a gap in the old rule. While a shard shrank from three voters to two, S asked only the other one, which could lack the last commits of S and the
+removed voter. That needs a cluster that is drained to two hosts, and a rollback within the same moment. At version 5, that voter now leaves by a joint configuration, which both
+others must acknowledge. The search covers it, and finds the loss without it.
 
 ## Two witnesses are unsafe
 

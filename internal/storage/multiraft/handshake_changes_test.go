@@ -45,8 +45,8 @@ func listChangeLogs(voterCount int) (logs []changeLog) {
 		second := firstChange.computeResult(first)
 		for _, secondChange := range listChanges(second) {
 			third := secondChange.computeResult(*second)
-			if min(second.CountVoters(), third.CountVoters()) < 3 {
-				continue // Two voters survive no lost disk.
+			if min(second.CountVoters(), third.CountVoters()) < 2 {
+				continue // One voter survives no lost disk.
 			}
 			logs = append(logs, changeLog{
 				changes: []replicaChange{firstChange, secondChange}, descriptors: []shard.Descriptor{first, *second, *third},
@@ -70,6 +70,8 @@ func listChanges(d *shard.Descriptor) (changes []replicaChange) {
 			if _, exists := d.FindReplicaByID(firstPlainID - 1); exists {
 				changes = append(changes, replicaChange{Replica: voter, Outgoing: firstPlainID - 1})
 			}
+		case leavesTwoVoters(d, voter):
+			changes = append(changes, replicaChange{Replica: voter}, newDemotion(0, voter))
 		default:
 			changes = append(changes, replicaChange{Replica: voter}, replicaChange{Replica: voter, IsRemoval: true})
 		}

@@ -22,11 +22,25 @@ func (l *Leader) SwapVoter(ctx context.Context, generation uint64, outgoing, lea
 	return l.changeReplicas(ctx, &replicaChange{Generation: generation, Replica: learner, Outgoing: outgoing.ID})
 }
 
+// leavesTwoVoters reports whether removed is one of three voters. It must then leave by a joint configuration without an
+// incoming voter. Each of the other two will rely on one report, so both must have all that the three have committed.
+func leavesTwoVoters(current *shard.Descriptor, removed shard.Replica) bool {
+	return !current.IsJoint() && !removed.IsLearner && current.CountVoters() == 3
+}
+
+// newDemotion returns the change that makes voter outgoing, with no replacement. It requires version 5.
+func newDemotion(generation uint64, voter shard.Replica) replicaChange {
+	voter.IsLearner = true
+	return replicaChange{Generation: generation, Replica: voter, Outgoing: voter.ID}
+}
+
+func (c *replicaChange) isDemotion() bool { return c.Outgoing == c.Replica.ID }
+
 // isValidSwap requires a second voter, because the rules for a shard's only voter assume one configuration.
 func (c *replicaChange) isValidSwap(current *shard.Descriptor) bool {
 	outgoing, isMember := current.FindReplicaByID(c.Outgoing)
 	incoming, _ := current.FindReplicaByID(c.Replica.ID)
-	return isMember && !outgoing.IsLearner && incoming.IsLearner && current.CountVoters() > 1
+	return isMember && !outgoing.IsLearner && (incoming.IsLearner || c.isDemotion()) && current.CountVoters() > 1
 }
 
 // toJointChange returns the change that enters a joint configuration or, for a removal, the one that leaves it.
@@ -34,12 +48,15 @@ func (c *replicaChange) toJointChange() *raftpb.ConfChangeV2 {
 	if c.IsRemoval {
 		return &raftpb.ConfChangeV2{Context: codec.Encode(c)}
 	}
+	changes := []*raftpb.ConfChangeSingle{
+		{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(c.Replica.ID))},
+		{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(c.Outgoing))},
+	}
+	if c.isDemotion() {
+		changes = changes[1:]
+	}
 	return &raftpb.ConfChangeV2{
-		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Context: codec.Encode(c),
-		Changes: []*raftpb.ConfChangeSingle{
-			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(c.Replica.ID))},
-			{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(c.Outgoing))},
-		},
+		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Context: codec.Encode(c), Changes: changes,
 	}
 }
 

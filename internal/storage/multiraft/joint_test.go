@@ -122,3 +122,19 @@ func TestJointShardSplitsAndAcceptsNoOtherChange(t *testing.T) {
 		c.waitUntil("node 3 has no replica", func() bool { return len(c.stores[3].ListStatuses()) == 0 })
 	})
 }
+
+// TestReportsCoverTheCommitsAroundAChange shows why.
+func TestOneOfThreeVotersLeavesByAJointConfiguration(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.moveLeader("", 1)
+		c.incrementCounter("a", 1)
+		generation := c.findLeader("").GetStatus().Descriptor.Generation
+		c.removeVoter("", 3)
+		descriptor := c.findLeader("").GetStatus().Descriptor
+		require.Equal(c, generation+2, descriptor.Generation)
+		require.Len(c, descriptor.Replicas, 2)
+		c.crashNode(1)
+		c.startNode(1)
+		c.requireCounter("a", 1)
+	})
+}

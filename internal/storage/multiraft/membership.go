@@ -61,6 +61,14 @@ func (l *Leader) ConfirmVoters(ctx context.Context, generation uint64, voter sha
 
 // RemoveReplica removes a replica other than the leader's own.
 func (l *Leader) RemoveReplica(ctx context.Context, generation uint64, removed shard.Replica) error {
+	if current := l.GetStatus().Descriptor; leavesTwoVoters(&current, removed) &&
+		l.replica.store.endpoint.Versions().IsActive(core.Version5) {
+		demotion := newDemotion(generation, removed)
+		if err := l.changeReplicas(ctx, &demotion); err != nil {
+			return err
+		}
+		generation, removed = generation+1, demotion.Replica
+	}
 	return l.changeReplicas(ctx, &replicaChange{Generation: generation, Replica: removed, IsRemoval: true})
 }
 
@@ -164,7 +172,10 @@ func (c *replicaChange) computeResult(d shard.Descriptor) *shard.Descriptor {
 	d.Outgoing, d.Incoming = 0, 0
 	index := slices.IndexFunc(d.Replicas, func(member shard.Replica) bool { return member.ID == c.Outgoing })
 	if index >= 0 {
-		d.Outgoing, d.Incoming, d.Replicas[index].IsLearner = c.Outgoing, c.Replica.ID, true
+		d.Outgoing, d.Replicas[index].IsLearner = c.Outgoing, true
+		if !c.isDemotion() {
+			d.Incoming = c.Replica.ID
+		}
 	}
 	return &d
 }
