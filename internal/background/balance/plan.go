@@ -134,7 +134,7 @@ func (p *planInput) planAction() action {
 		return !voter.AcceptsReplicas()
 	}):
 		return action{}
-	case countFunc(voters, p.isAvailable) < len(voters):
+	case slices.ContainsFunc(voters, p.isMissing) || countFunc(voters, p.isAvailable) <= len(voters)/2:
 		return action{operation: wait}
 	case p.isNewAndBusy && canHandOver && p.leaderCounts[successor] < p.leaderCounts[p.leader]:
 		return action{operation: transferLeadership, node: successor}
@@ -206,7 +206,7 @@ func (p *planInput) planReplacement(learner core.Member, voters []core.Member, k
 
 // mayCatchUp reports whether voter has lagged only briefly. Its removal would then undo a move, or crowd a zone.
 func (p *planInput) mayCatchUp(voter core.Member) bool {
-	return p.hasNewLag && !p.isCurrent[voter.ID] && voter.AcceptsReplicas()
+	return p.hasNewLag && !p.isCurrent[voter.ID] && p.isMissing(voter) && voter.AcceptsReplicas()
 }
 
 // hasQuorumWithout reports whether a majority of the voters other than excluded keeps up with the log.
@@ -287,7 +287,7 @@ func (p *planInput) chooseWorstVoter(voters []core.Member) core.Member {
 	return slices.MaxFunc(voters, p.compareBy(func(voter core.Member) rank {
 		_, isReplica := p.descriptor.FindReplica(voter.ID)
 		return rank{
-			toInt(voter.NeedsReplacement()), countSameHost(voters, voter), toInt(isReplica && !p.isAvailable(voter)),
+			toInt(voter.NeedsReplacement()), countSameHost(voters, voter), toInt(isReplica && p.isMissing(voter)),
 			toInt(voter.Space.IsReserveLow), toInt(!p.isInGroup(voter)), countSameZone(voters, voter),
 			toInt(p.destination != nil && voter.ID != p.leader), p.replicaCounts[voter.ID],
 		}

@@ -63,3 +63,10 @@ func (p *planInput) chooseReplacement(voters []core.Member, usual core.Member) c
 	}
 	return usual
 }
+
+// isMissing reports whether a move must wait for voter, or else displace it. A shard that leaves a crowded node ignores the lag
+// of live voters, because the crowding causes that. Its moves add a current voter for each that they remove.
+func (p *planInput) isMissing(voter core.Member) bool {
+	ignoresLag := p.isSurplus || p.destination != nil
+	return voter.Liveness != core.Alive || !p.isCurrent[voter.ID] && !ignoresLag
+}

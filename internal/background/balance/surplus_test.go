@@ -46,3 +46,19 @@ func TestNewBusyShardLeavesItsLeaderBeforeItsVotersMove(t *testing.T) {
 	p.isNewAndBusy = true
 	require.Equal(t, action{transferLeadership, 3, false}, p.planAction())
 }
+
+func TestSurplusShardMovesPastALaggingMinority(t *testing.T) {
+	for nodes, expected := range map[string]action{
+		"voter, voter loaded, voter lagging, spare":         {addLearner, 4, true},
+		"voter, voter loaded, voter lagging, learner":       {promoteLearner, 4, false},
+		"voter, voter loaded, voter lagging, voter":         {removeReplica, 2, false},
+		"voter, voter loaded lagging, voter lagging, spare": {operation: wait},
+		"voter, voter loaded, voter lagging, voter lagging": {operation: wait},
+	} {
+		p := parsePlanInput(t, nodes)
+		p.hasNewLag = true
+		require.Equal(t, action{operation: wait}, p.planAction(), nodes)
+		p.isSurplus = true
+		require.Equal(t, expected, p.planAction(), nodes)
+	}
+}
