@@ -25,6 +25,7 @@ type saveJob struct {
 	job
 	// isBatch means that the request has several saves.
 	isBatch bool
+	barrier lookupBarrier
 	// finishPriority is set once a save has passed its lookup, which may wait for a large upload.
 	prioritize     sync.Once
 	finishPriority func()
@@ -68,7 +69,9 @@ func (v *Volume) runSaves(ctx context.Context, saves ...*save) {
 }
 
 // scheduleSaves queues each of saves for its next step, or ends it.
-func (v *Volume) scheduleSaves(saves []*save) {
+func (v *Volume) scheduleSaves(saves []*save) { v.queueSaves(v.passBarriers(saves)) }
+
+func (v *Volume) queueSaves(saves []*save) {
 	savesByLane, now := map[lane][]*save{}, time.Now()
 	addSave := func(s *save, next step) {
 		chosen := s.chooseLane(next)
