@@ -67,7 +67,7 @@ func (f stripeFixture) newStaleClient() namespace.Client {
 	for _, descriptor := range f.initialShards {
 		shards.Update(descriptor)
 	}
-	return namespace.NewClient(routing.NewRouter(f.Nodes[1].Endpoint, shards))
+	return namespace.NewClient(f.Nodes[1].Router.WithMap(shards))
 }
 
 func (f stripeFixture) stripeRange(keys shard.KeyRange) shard.KeyRange {
