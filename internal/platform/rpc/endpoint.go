@@ -89,6 +89,9 @@ func (e *Endpoint) ServeCall(ctx context.Context, request []byte) []byte {
 	var response codec.Message
 	if err == nil {
 		response, err = handler(ctx, body)
+		if pooled, isPooled := response.(PooledResponse); isPooled && err == nil {
+			defer pooled.ReleaseBuffers()
+		}
 		// The version may have risen meanwhile. The request has taken effect, so this error has no class.
 		if refusal := e.checkSupport(header.From, header.MaxVersion); refusal != nil {
 			err = refusal

@@ -22,6 +22,9 @@ func NewMethod[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[
 // GetName returns the name that NewMethod was given.
 func (m Method[Request, Response]) GetName() string { return m.name }
 
+// PooledResponse is a response whose memory is reused once it has been encoded. That of a local call is not.
+type PooledResponse interface{ ReleaseBuffers() }
+
 // Handle serves the method on endpoint. A call from the local node shares its request and response
 // with handler, so neither side may modify them afterwards.
 func (m Method[Request, Response]) Handle(

@@ -51,7 +51,7 @@ func (t *mountTable) CreateAnonymousSpool() (*Spool, error) {
 func (s *Spool) AppendBlock(data []byte) (SpoolEntry, error) {
 	m, size := s.file.mount, int64(len(data))
 	entry := SpoolEntry{offset: s.size, size: len(data), checksum: crc32.Checksum(data, castagnoli)}
-	if m.mounts.selectUploadMount(size) != m || s.isAnonymous && !m.mounts.hasHeadroom(size, uploadHeadroomPercent) {
+	if m.mounts.selectUploadMount(size) != m || s.isAnonymous && !m.mounts.hasHeadroom(size, moveHeadroomPercent) {
 		return entry, fmt.Errorf("%w: %s has no headroom for a spool", core.ErrNoSpace, m.directory)
 	}
 	if err := m.admitWrite(size); err != nil {

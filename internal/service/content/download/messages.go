@@ -2,6 +2,7 @@ package download
 
 import (
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
@@ -35,7 +36,12 @@ type blockRoute struct {
 type blockResponse struct {
 	Data  []byte `msg:",zerocopy"`
 	Route blockRoute
+	// pooled holds Data on the sender.
+	pooled *buffer.Buffer `msg:"-"`
 }
+
+// ReleaseBuffers implements rpc.PooledResponse.
+func (r *blockResponse) ReleaseBuffers() { r.pooled.Release() }
 
 // smallResponse holds the encoded block of each requested small blob, or an empty one.
 type smallResponse struct{ Blocks [][]byte }

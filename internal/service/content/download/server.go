@@ -3,7 +3,6 @@ package download
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/buffer"
@@ -45,8 +44,7 @@ func (s *blockServer) serveGetBlock(ctx context.Context, request *blockRequest) 
 	if err != nil {
 		return nil, err
 	}
-	defer block.Release()
-	return &blockResponse{Data: slices.Clone(block.Data), Route: route}, nil
+	return &blockResponse{Data: block.Data, Route: route, pooled: block}, nil
 }
 
 // serveReadBlock sends a blockRoute and, unless that redirects, the block as a data frame.

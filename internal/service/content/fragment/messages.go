@@ -2,6 +2,7 @@ package fragment
 
 import (
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
@@ -24,7 +25,12 @@ type cellRequest struct {
 
 type cellResponse struct {
 	Data []byte `msg:",zerocopy"`
+	// pooled holds Data on the sender.
+	pooled *buffer.Buffer `msg:"-"`
 }
+
+// ReleaseBuffers implements rpc.PooledResponse.
+func (r *cellResponse) ReleaseBuffers() { r.pooled.Release() }
 
 // lease identifies one reader's pin of a fragment.
 type lease struct {

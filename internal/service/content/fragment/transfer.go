@@ -135,8 +135,7 @@ func (c *Client) serveGetCell(ctx context.Context, request *cellRequest) (*cellR
 	if err != nil {
 		return nil, err
 	}
-	defer part.Release()
-	return &cellResponse{Data: slices.Clone(part.Data)}, nil
+	return &cellResponse{Data: part.Data, pooled: part}, nil
 }
 
 // sendCell sends a verified cell as one data frame, and an unverified part as several.
