@@ -39,3 +39,9 @@ writes back much of the saving. The seal is on the path of every new save, and a
 
 Two options remain. `FALLOC_FL_WRITE_ZEROES` of Linux 6.17 has the device provide written blocks for free, but none of our devices accepted it. A second, unpadded log for batches above 32 KiB would by calculation save 0.9 for a
 new byte, and needs a second tail in the recovery.
+
+## The host's part of a small read
+
+In a profile of `fleet` on 24 nodes, the handler that sends a small blob had 2.4% of all CPU time. A third of that opened the segment, and a fifth copied the block into the response. Most reads are of new blobs, so they now
+share the descriptor of the active segment, and the response keeps its pooled buffer until it is encoded. The handler then had 1.0%, in one further profile. Most of the rest is the catalog's row. Presence checks and
+verifications still use the path, so they notice a segment that was removed or replaced.

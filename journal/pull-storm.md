@@ -49,3 +49,11 @@ hedging, caching and redirects are all decisions about one block, and share one 
 
 On the simulated network, 15 relays lose 0 s when one is killed or sends wrong bytes, and 0.7 s when an inner one is paused or slow. No node then sends more than 3.6 copies.
 
+96 agents read a file of 96 MiB through 32 nodes with caches of 48 MiB, all on 4 cores of a busy machine: `bench pull --clients 96 --duration 1s --size 96MiB`, in two alternating runs. One copy for each node is 3.2 GB.
+
+| | Redirects | Tree |
+|---|---|---|
+| The last read ends after, s | 11.6; 12.3 | **8.1; 8.2** |
+| CPU of the nodes, s | 35; 37 | **19; 20** |
+| Bytes between nodes, GB | 8.8; 8.8 | **3.7; 3.5** |
+| The busiest node's, in copies | 4.9; 4.8 | 4.6; 2.9 |
