@@ -14,6 +14,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // These checks verify the premises of the protocol of trees directly. A false one loses a file only in a rare race.
@@ -145,4 +147,41 @@ func (s *simulation) checkReleaseEpoch(ctx context.Context, n *node.Node, read *
 		s.reportLoss("a subtree has release epoch %d after its link was read in %d", answer.Subtree.ReleaseEpoch, read.TreeEpoch)
 	}
 	return answer.Err
+}
+
+// loseChildList adds the loss of a registered list to a forced recovery, in which that is otherwise rare.
+func (s *simulation) loseChildList() {
+	if !s.mayHaveLostData || s.hasLostChildList {
+		return
+	}
+	var drops []namespace.DropCall
+	err := s.callAnyNode(func(ctx context.Context, n *node.Node) error {
+		if err := n.Mirror.Refresh(ctx); err != nil || !n.Control.IsSuspendedByRecovery() {
+			return err
+		}
+		for subtrees, err := range index.NewClient(n.Router).ScanSubtrees(ctx) {
+			for _, subtree := range subtrees {
+				if subtree.Value.RefCount > 0 && subtree.Value.List != (core.RefID{}) {
+					drops = append(drops, namespace.DropCall{Header: fsm.Header{Key: shard.Key(subtree.Value.Group)}, Request: subtree.Value.List})
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil || len(drops) == 0 {
+		return
+	}
+	s.hasLostChildList = true
+	recordMark("child list lost in a forced recovery")
+	drop := choose(drops...)
+	s.waitUntil("a child list is dropped", func() error { // A drop without an answer could follow the repair.
+		return s.callAnyNode(func(ctx context.Context, n *node.Node) error {
+			calls := []namespace.DropCall{drop}
+			namespace.NewClient(n.Router).DropLists(ctx, calls)
+			return calls[0].Err
+		})
+	})
 }

@@ -34,6 +34,8 @@ type treeWorkload struct {
 	// treeVersions are those that the clients save. Each differs from the previous one in one or two files.
 	treeVersions []*treeVersion
 	treesByRoot  map[core.Fingerprint]*treeVersion
+	// hasLostChildList limits loseChildList to once in a seed.
+	hasLostChildList bool
 }
 
 type treeVersion struct {
