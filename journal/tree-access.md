@@ -39,3 +39,12 @@ A hold is written only for what these rules have accepted, or for a node whose c
 - A plain read of a tree's link is refused, in every API. The root's bytes would be a wrong answer, and an earlier `backup create` would silently store nothing else.
 
 A build cache's blobs are ordinary entries, so they share content with trees and need nothing from this design.
+
+## As built
+
+`trees.Lease.Stage` applies the table, and `api/access` checks the grants and the proofs. A forbidden base is treated as an absent one. A node remembers the base of a reader's lease
+for 10 s under the token's ID, so a closed lease can be read that much longer. The token itself is authenticated in each request.
+
+In the simulation, guests without `link` know all nodes of a stored tree and have only some of its files. They offer those, proofs of the nodes, forged proofs and a forbidden base. A lease must not hold the root
+unless its guest has or may read every file. Each of five mutations failed within five seeds: a proof of a node counts, an existing subtree is reused, a base is not checked, a proof is not
+verified, and a lease has any owner. The two about proofs first survived 40 seeds, because most nodes and half of the files were below the 1 KiB that a proof needs.
