@@ -21,7 +21,7 @@ import (
 )
 
 // newTestClient returns a client whose first request goes to the first of endpoints.
-func newTestClient(t *testing.T, token string, endpoints ...string) *Client {
+func newTestClient(t testing.TB, token string, endpoints ...string) *Client {
 	c, err := New(Config{Endpoints: endpoints, Token: token})
 	require.NoError(t, err)
 	c.rotation.Store(uint64(len(endpoints) - 1))

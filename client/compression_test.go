@@ -27,7 +27,7 @@ func TestCompressedReadResumesAfterBrokenResponse(t *testing.T) {
 	var encodedCount atomic.Int64
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ModifyResponse = func(response *http.Response) error {
-		if response.Header.Get("Content-Encoding") == "zstd" && encodedCount.Add(1) == 4 {
+		if isFramed(response) && encodedCount.Add(1) == 4 {
 			response.Body = struct {
 				io.Reader
 				io.Closer

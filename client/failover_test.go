@@ -17,7 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 )
 
-func startMock(t *testing.T, handler http.HandlerFunc) string {
+func startMock(t testing.TB, handler http.HandlerFunc) string {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	return server.URL

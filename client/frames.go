@@ -43,11 +43,14 @@ type frameReader struct {
 	pending      []chan decodedFrame
 	sourceErr    error
 	current      decodedFrame
+	// chain is nil unless the body is in wire.BlocksEncoding.
+	chain *hashChain
 }
 
 type decodedFrame struct {
 	buffer, unread []byte
 	err            error
+	hash           blockHash
 }
 
 func newFrameReader(body io.Reader, contentSize int64) *frameReader {
@@ -76,7 +79,7 @@ func (r *frameReader) Read(destination []byte) (int, error) {
 		if r.current.err != nil {
 			return 0, r.current.err
 		}
-		r.current = r.receiveDecodedFrame()
+		r.current = r.chain.extendChain(r.receiveDecodedFrame())
 	}
 	count := copy(destination, r.current.unread)
 	if r.current.unread = r.current.unread[count:]; len(r.current.unread) == 0 {
@@ -87,17 +90,16 @@ func (r *frameReader) Read(destination []byte) (int, error) {
 
 func (r *frameReader) receiveDecodedFrame() decodedFrame {
 	for len(r.pending) < maxPendingFrames && r.sourceErr == nil {
-		var frame []byte
-		if frame, r.sourceErr = r.readFrame(); r.sourceErr != nil {
+		var decode func() decodedFrame
+		if decode, r.sourceErr = r.receiveFrame(); r.sourceErr != nil {
 			break
 		}
-		output := r.getBuffer()
 		if r.maxFrameSize < frameBufferSize {
-			return decodeFrame(frame, output)
+			return decode()
 		}
 		decoded := make(chan decodedFrame, 1)
 		r.pending = append(r.pending, decoded)
-		go func() { decoded <- decodeFrame(frame, output) }()
+		go func() { decoded <- decode() }()
 	}
 	if len(r.pending) == 0 {
 		return decodedFrame{err: r.sourceErr}
@@ -105,6 +107,15 @@ func (r *frameReader) receiveDecodedFrame() decodedFrame {
 	oldest := r.pending[0]
 	r.pending = r.pending[1:]
 	return <-oldest
+}
+
+// receiveFrame reads the next frame or block, and returns the function that decodes it.
+func (r *frameReader) receiveFrame() (decode func() decodedFrame, _ error) {
+	if r.chain != nil {
+		return r.readBlock()
+	}
+	frame, err := r.readFrame()
+	return func() decodedFrame { return decodeFrame(frame, r.getBuffer()) }, err
 }
 
 func decodeFrame(frame, output []byte) decodedFrame {

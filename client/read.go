@@ -165,7 +165,11 @@ func (r *Reader) readVerified(buffer []byte) (int, error) {
 	count, err := r.readResuming(buffer[:min(int64(len(buffer)), r.end-r.offset)])
 	r.offset += int64(count)
 	if r.hash != nil {
-		_, _ = r.hash.Write(buffer[:count])
+		if chain := r.stream.chain; chain != nil {
+			r.hash.digest = chain.digest // The stream fails only between blocks, so a resumed one continues this digest.
+		} else {
+			_, _ = r.hash.Write(buffer[:count])
+		}
 		if r.offset == r.end {
 			if actual := r.hash.formatSum(); actual != r.SHA256 {
 				count, err = 0, fmt.Errorf("%w: received SHA-256 %s, expected %s", ErrHashMismatch, actual, r.SHA256)

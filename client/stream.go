@@ -13,10 +13,12 @@ import (
 
 // stream is one response body. Its watchdog aborts a Read that is blocked on a failed node.
 type stream struct {
-	client    *Client
-	isClosed  bool
-	reply     *attempt
-	body      io.Reader // decoded
+	client   *Client
+	isClosed bool
+	reply    *attempt
+	body     io.Reader // decoded
+	// chain is nil unless body hashes its own bytes.
+	chain     *hashChain
 	byteCount int64
 	watchdog  *time.Timer
 	// silenceLimit is how long a Read must be blocked before a failed probe aborts it.
@@ -57,7 +59,7 @@ func (c *Client) openStream(
 	case options.Offset > 0:
 		call.header.Set("Range", fmt.Sprintf("bytes=%d-", options.Offset))
 	default:
-		call.header.Set("Accept-Encoding", wire.ZstdEncoding)
+		call.header.Set("Accept-Encoding", wire.ZstdEncoding+", "+wire.BlocksEncoding)
 		call.header.Set(wire.AcceptFramesHeader, "true")
 	}
 	reply, err := c.sendRequest(ctx, call)
@@ -73,7 +75,11 @@ func (c *Client) openStream(
 		s.close()
 	}
 	if isFramed(reply.response) {
-		s.body = newFrameReader(s.body, file.Size)
+		frames := newFrameReader(s.body, file.Size)
+		if offset == 0 && reply.response.Header.Get("Content-Encoding") == wire.BlocksEncoding {
+			s.chain = frames.expectBlocks(file.Size)
+		}
+		s.body = frames
 	}
 	return file, s, err
 }
@@ -88,7 +94,8 @@ func (c *Client) newStream(reply *attempt, failures *streamFailures) *stream {
 
 // isFramed tells the server's encoding from a Content-Encoding that an S3 client has stored with the file.
 func isFramed(response *http.Response) bool {
-	return response.Header[wire.SizeHeader] != nil && response.Header.Get("Content-Encoding") == wire.ZstdEncoding
+	coding := response.Header.Get("Content-Encoding")
+	return response.Header[wire.SizeHeader] != nil && (coding == wire.ZstdEncoding || coding == wire.BlocksEncoding)
 }
 
 func (s *stream) Read(buffer []byte) (int, error) {

@@ -42,3 +42,20 @@ with at least four each.
 With one block in the background, the hashing core waited for the reader to wake up after each block.
 A queue of three blocks took a 1 GiB read from 867; 1,137; 1,154 to 942; 1,323; 1,343 MB/s, and a 2 GiB
 save from 517; 519; 525 to 543; 546; 559.
+
+## Hashing in parallel
+
+The goal for one read is 1,650 MB/s, on a machine that hashes 1,790. On a quiet 32-core VM with 12 nodes, `curl` read a file of 1.5 GB at 1,570 to 2,100 MB/s, and the S3 client at 1,740 to 1,980. The Go client reached 1,350 to
+1,390, which was 90% of that machine's SHA-256. Deeper queues did not help. Each cell has the range of six reads, and these variants were not kept:
+
+| The client | MB/s |
+|---|---|
+| Unchanged | 1,346 to 1,390 |
+| Reads 6 buffers ahead instead of 2 | 1,339 to 1,375 |
+| Queues 12 blocks for the hash instead of 3 | 1,326 to 1,390 |
+| Both | 1,210 to 1,314 |
+
+SHA-256 is serial only for a reader that does not know its intermediate states, and every blob stores them. With the encoding `dedupvol-blocks`, each block arrives with the state at its start. The client hashes four blocks at a
+time, and returns one only if the bytes before it have led to that state. A wrong state therefore costs a resumption, and proves nothing. The same workers decompress, and the copy into the hash's queue is gone.
+
+`BenchmarkLongRead` in `client` reads from a server that only copies memory. On 4 cores of a busy machine, three runs had 1,198, 1,212 and 1,470 MB/s before, and **1,966, 1,590 and 2,070** with blocks.

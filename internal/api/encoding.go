@@ -2,6 +2,7 @@ package api
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -47,17 +48,45 @@ func findEncodingWeight(header http.Header, coding string) (weight float64, isLi
 	return 0, false
 }
 
-// setEncodingHeaders amends the headers of a whole file if body yields zstd frames.
+func acceptsBlocks(header http.Header) bool {
+	weight, _ := findEncodingWeight(header, wire.BlocksEncoding)
+	return weight > 0
+}
+
+// writeBody is io.Copy that also accepts a volume.BlockReader.
+func writeBody(w io.Writer, body io.Reader) (total int64, _ error) {
+	blocks, yieldsBlocks := body.(volume.BlockReader)
+	if !yieldsBlocks {
+		return io.Copy(w, body)
+	}
+	for {
+		block, start, err := blocks.ReadBlock()
+		if err != nil || block.RawSize == 0 {
+			return total, err
+		}
+		header := wire.BlockHeader{StoredSize: uint32(len(block.Data)), RawSize: uint32(block.RawSize), Checkpoint: start}
+		count, err := (&net.Buffers{header.Encode(), block.Data}).WriteTo(w)
+		if total += count; err != nil {
+			return total, err
+		}
+	}
+}
+
+// setEncodingHeaders amends the headers of a whole file if body yields zstd frames or blocks.
 func setEncodingHeaders(header http.Header, body io.Reader) {
-	frames, ok := body.(volume.FrameReader)
-	if !ok {
+	size, coding := core.UnknownSize, wire.BlocksEncoding
+	switch body := body.(type) {
+	case volume.BlockReader:
+	case volume.FrameReader:
+		var isFramed bool
+		if size, isFramed = body.DescribeFrames(); !isFramed {
+			return
+		}
+		coding = wire.ZstdEncoding
+	default:
 		return
 	}
-	size, isFramed := frames.DescribeFrames()
-	if !isFramed {
-		return
-	}
-	header.Set("Content-Encoding", wire.ZstdEncoding)
+	header.Set("Content-Encoding", coding)
 	header[wire.SizeHeader] = header["Content-Length"]
 	// Replicas may hold different frames, so the tag is weak, and an offset into them identifies nothing.
 	header.Set("Etag", "W/"+header.Get("Etag"))

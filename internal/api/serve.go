@@ -64,7 +64,7 @@ func serveRead(
 	if body == nil {
 		return nil
 	}
-	if count, err := io.Copy(w, body); err != nil {
+	if count, err := writeBody(w, body); err != nil {
 		RecordError(w, fmt.Errorf("response aborted after %d bytes: %w", count, err))
 		panic(http.ErrAbortHandler)
 	}
@@ -110,6 +110,7 @@ func (f *fileRead) selectRange(file core.File) (volume.Range, error) {
 	f.selected, f.isPartial, err = ParseRange(requested, file.Size)
 	isEncodedByClient := file.Attributes.Metadata["content-encoding"] != ""
 	f.selected.AcceptsZstd = f.acceptsZstd && !f.isPartial && !isEncodedByClient
+	f.selected.YieldsBlocks = f.selected.AcceptsZstd && file.Size >= wire.MinBlocksSize && acceptsBlocks(f.header)
 	return f.selected, err
 }
 

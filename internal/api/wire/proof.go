@@ -45,9 +45,5 @@ func VerifyProof(proof []byte, size int64, fingerprint [sha256.Size]byte) bool {
 	if size < 0 || int64(len(proof)) != sha256.Size+size%sha256.BlockSize {
 		return false
 	}
-	state := make([]byte, len(stateMagic)+sha256.Size+sha256.BlockSize)
-	copy(state[copy(state, stateMagic):], proof)
-	digest := sha256.New()
-	err := digest.(encoding.BinaryUnmarshaler).UnmarshalBinary(binary.BigEndian.AppendUint64(state, uint64(size)))
-	return err == nil && [sha256.Size]byte(digest.Sum(nil)) == fingerprint
+	return [sha256.Size]byte(restoreDigest(proof, size).Sum(nil)) == fingerprint
 }

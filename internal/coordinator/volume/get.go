@@ -126,6 +126,9 @@ func (v *Volume) openContent(ctx context.Context, fingerprint core.Fingerprint, 
 func (v *Volume) openBlobs(
 	ctx context.Context, stored core.Content, selected Range, refresh func(context.Context) (core.Content, error),
 ) (io.ReadCloser, error) {
+	if selected.YieldsBlocks {
+		return v.config.Content.OpenBlocks(ctx, stored, refresh)
+	}
 	if selected.AcceptsZstd {
 		return v.config.Content.OpenFrames(ctx, stored, refresh)
 	}

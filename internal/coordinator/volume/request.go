@@ -165,7 +165,12 @@ type Range struct {
 	Offset, Length int64
 	// AcceptsZstd makes the reader of a nonempty file a FrameReader. The range must be the whole file.
 	AcceptsZstd bool
+	// YieldsBlocks makes it a BlockReader instead, under the same conditions.
+	YieldsBlocks bool
 }
+
+// BlockReader yields the stored blocks of a file with their checkpoints, and no bytes.
+type BlockReader = content.BlockReader
 
 // FrameReader may yield the stored zstd frames of a file instead of its bytes.
 type FrameReader = content.FrameReader

@@ -33,6 +33,8 @@ type (
 	SmallCopy = upload.SmallCopy
 	// FrameReader is the result of OpenFrames.
 	FrameReader = download.FrameReader
+	// BlockReader is the result of OpenBlocks.
+	BlockReader = download.BlockReader
 )
 
 // Config holds the dependencies of a Service.
