@@ -86,14 +86,4 @@ With `--projects 1`, no namespace shard split, as intended. One leader on one co
 | `fleet-fill` | 16,400 files a second | Saturated. 98% of the slow requests waited for its `link`, and some were refused. |
 
 So the writes of one range do bound that load, and four times one leader's rate needs several leaders. The bound also matters for the fill: at 200,000 files a second,
-the busiest of 2,000 projects has 18,000. This design is **not built**:
-
-- A hot node *stripes* a growing directory, at the step at which it now starts follower reads. It takes a key `K` beyond the directory's present end, and a count `N`.
-  A path from `K` to the end of the directory then has the routing key `K`, a byte of its hash modulo `N`, and its remainder.
-- That range is empty when it is created, so no row moves. The stripes are ordinary shards over those routing keys, and split, move and recover as others do.
-- The rule (`K`, the end, `N`) is in each stripe's descriptor, and a shard refuses a key that was computed without it. Routers therefore learn it from a redirect.
-- The hash covers the path up to the child of the directory, which is the build. One job's batch, and a listing or a deletion of one build, then stay in one shard.
-  This divides the load only if many builds run at once.
-- A listing of the directory merges `N` ordered pages. Each page is linearizable by itself, as those of neighboring shards are today.
-- Everything that scans a range in path order needs that merge too: retention, usage, backup and the trash. That is most of the work, and the risk.
-- Striping ends by a second key, beyond which paths are in order again. The old stripes stay until retention has emptied them, and then merge.
+the busiest of 2,000 projects has 18,000. [stripes.md](stripes.md) has the design that followed, and [quick-spread.md](quick-spread.md) the causes of the bad tails above.

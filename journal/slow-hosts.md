@@ -72,3 +72,23 @@ disk only once it exceeds the discount, and a slow processor gets no verdict.
 
 Among 400 nodes on twelve VMs, two still found their network slow in the 15 minutes after a restart, and one of them stayed slow. Nodes of one VM
 reach each other without the tunnel, so its reference may really have been nearer. That was not checked.
+
+## A starved processor
+
+The discount hid a VM that got too little processor time. It kept its leaders, and the p99 of 96 hosts was 1.3 s ([full-size.md](full-size.md)).
+
+| Option | Verdict |
+|---|---|
+| Discount only a node that uses more processor time than its peer | Not built. A slow processor uses more for the same work, and single probes miss a starvation that comes in bursts. |
+| `/proc/pressure/cpu`, or the stolen time | Not built. Both exist only on Linux, and neither shows a slow processor. |
+| Allocations as the measure of work | Not built. Large uploads compute much and allocate little, so their coordinators would count as slow. |
+| The mean lateness of 20 timers a second, against four peers, unless processor time over the duration of a fixed computation explains it | Chosen. A healthy node sends nothing for it. |
+
+Eight nodes shared three cores of a busy machine, under `fleet --rate 120`. The namespace leader had a fourth core, which eight busy loops joined after about 5 s. Each row is one run.
+
+| Build | Verdict after | p99 of saves in each 5 s, ms |
+|---|---|---|
+| Before | None | 14; 1,685; 1,227; 58; 150 |
+| After | 4.9 s | 31; 534; 13; 23; 14 |
+
+On 96 hosts, all four nodes of one VM found themselves slow within 11 s of the first, in a run in which 10% of the time was stolen. Whether each verdict of those runs was right was not checked.
