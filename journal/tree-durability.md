@@ -51,4 +51,4 @@ While there is a pair, each save of a tree looks up and probes all its contents.
 | Unchanged | 6,400, with the collection of the report | Under 10 |
 | One file changed | Under a twentieth of the first | |
 
-[The measurements](tree-measurements.md) have real processes and 48,116 files.
+On 12 real nodes with 550 shards, an unchanged save of 48,116 files took 7 log entries and 0.1 s of their CPU. `put -r` took 40 s.
