@@ -6,13 +6,13 @@
 
 Two seeds in five have trees of one to three levels, and so has each seed that destroys a quorum. [Simulation](../docs/internals/simulation.md#checks) lists the invariants.
 
-These runs gave every seed trees, and had more recoveries than usual. No seed broke an invariant. **That is 830 seeds, not the thousands that we had planned.**
+These runs gave every seed trees, and had more recoveries than usual. No seed broke an invariant. **That is 1,080 seeds, not the thousands that we had planned.**
 
 | Seeds | Build | Result |
 |---|---|---|
 | 500 | "Name lost content in the margin report" | 8,257 trees linked and 2,276 read; 82,682 subtrees reclaimed; 2,972 skipped checks; 121 runs of `recover resume` |
 | 80, nearly all with a recovery | "Lose a child list in the simulated forced recoveries" | 57 dropped lists |
-| 250 | The same | |
+| 500 | The same | |
 
 Two further runs of 500 were stopped by their time limit on a busy machine. They had reported one seed, for exceeding 3 minutes of real time. It passes alone, in 71 s of CPU.
 
