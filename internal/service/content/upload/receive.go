@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/experiment"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/buffer"
@@ -105,7 +106,8 @@ func (r *receiver) pullBlocks(
 }
 
 func (r *receiver) createWriter(request *uploadRequest) (*blob.Writer, error) {
-	if request.IsSmallContent {
+	isRecord := request.IsFromClient && !r.Store.HasDisks() && request.ExpectedSize < int64(r.Store.BlockSize())
+	if request.IsSmallContent || isRecord && experiment.UsesFragmentRecords {
 		return r.Store.CreateResidentWriter(), nil
 	}
 	writer, err := r.Store.CreateWriter(request.ExpectedSize)
