@@ -11,7 +11,7 @@ const (
 	// writer to be scheduled. On a busier link, a writer batches the frames. See journal/request-cost.md.
 	minDirectInterval = time.Millisecond
 	// maxDirectSize keeps the frame below socketBufferSize, from which on a write may block.
-	maxDirectSize = 64 << 10
+	maxDirectSize = socketBufferSize / 2
 )
 
 // sendQueue holds the frames that wait for the writer of a link.

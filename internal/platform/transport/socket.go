@@ -10,15 +10,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wutong-build/dedupvol/internal/core/experiment"
 	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/rawsocket"
 )
 
-const initialReadBufferSize = 1 << 10
-
-// socketBufferSize is about the most that one system call moves. crypto/tls alone would make one call for each record.
-var socketBufferSize = map[bool]int{false: 128 << 10, true: 512 << 10}[experiment.UsesLargeSocketCalls]
+const (
+	// socketBufferSize is about the most that one system call moves. crypto/tls alone would make one
+	// call for each record.
+	socketBufferSize      = 128 << 10
+	initialReadBufferSize = 1 << 10
+)
 
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 

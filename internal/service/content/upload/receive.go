@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/experiment"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/buffer"
@@ -106,8 +105,7 @@ func (r *receiver) pullBlocks(
 }
 
 func (r *receiver) createWriter(request *uploadRequest) (*blob.Writer, error) {
-	isRecord := request.IsFromClient && !r.Store.HasDisks() && request.ExpectedSize < int64(r.Store.BlockSize())
-	if request.IsSmallContent || isRecord && experiment.UsesFragmentRecords {
+	if request.IsSmallContent {
 		return r.Store.CreateResidentWriter(), nil
 	}
 	writer, err := r.Store.CreateWriter(request.ExpectedSize)
