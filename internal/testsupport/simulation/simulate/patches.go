@@ -67,7 +67,7 @@ func listMutations() (parsed []mutation) {
 }
 
 func listHunks(withMutations bool) []overlay.Hunk {
-	hunks := overlay.ParsePatch(runtimePatch + stallPatch + retentionPatch + subtreePatch + overloadPatch)
+	hunks := overlay.ParsePatch(runtimePatch + stallPatch + retentionPatch + subtreePatch + overloadPatch + backlogPatch)
 	if withMutations {
 		for _, mutation := range listMutations() {
 			hunks = append(hunks, mutation.hunks...)
