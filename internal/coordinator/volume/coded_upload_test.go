@@ -65,8 +65,8 @@ func (r callbackReader) Read([]byte) (int, error) {
 }
 
 // newInterruptedPut declares the hash of data, and calls interrupt in the middle of the body.
-func newInterruptedPut(path core.Path, data []byte, interrupt func()) volume.PutRequest {
-	request := newPut(path, data)
+func newInterruptedPut(data []byte, interrupt func()) volume.PutRequest {
+	request := newPut("file", data)
 	request.Fingerprint, request.MaySkipBody = sha256.Sum256(data), true
 	request.Body = io.MultiReader(
 		bytes.NewReader(data[:len(data)/2]), callbackReader(interrupt), bytes.NewReader(data[len(data)/2:]))
@@ -141,7 +141,7 @@ func TestCodedUploadContinuesWithoutFailedHosts(t *testing.T) {
 				runCodingCluster(t, func(c testCluster) {
 					data, start := generateData(100*codedBlockSize), time.Now()
 					var failed []int
-					_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut("file", data, func() {
+					_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut(data, func() {
 						failed = c.listUploadHosts()[:test.failedCount]
 						for _, position := range failed {
 							if isPause {
@@ -176,7 +176,7 @@ func TestCodedUploadContinuesWithoutFailedHosts(t *testing.T) {
 
 func TestCodedUploadFailsWithFewerThanItsDataFragments(t *testing.T) {
 	runCodingCluster(t, func(c testCluster) {
-		_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut("file", generateData(100*codedBlockSize), func() {
+		_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut(generateData(100*codedBlockSize), func() {
 			for _, position := range c.listUploadHosts()[:4] {
 				c.StopNode(position)
 			}
@@ -193,7 +193,7 @@ func TestCodedUploadDoesNotWaitForASlowSeal(t *testing.T) {
 		defer time.Sleep(time.Minute)
 		defer slowHost.Store("")
 		data, start := generateData(100*codedBlockSize), time.Now()
-		_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut("file", data, func() {
+		_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut(data, func() {
 			slowHost.Store(fmt.Sprint("host-", c.listUploadHosts()[0]))
 		}))
 		require.NoError(c, err)
@@ -306,4 +306,26 @@ func TestSpooledDuplicateTakesItsMD5FromTheIndex(t *testing.T) {
 		c.putFile(2, "without an MD5", data[1:])
 		require.Equal(c, len(data)-1, putWithMD5(3, data[1:]))
 	})
+}
+
+// Three zones need every host of the smallest zone. Replicas would add to the load that makes one late.
+func TestCodedUploadKeepsALateHost(t *testing.T) {
+	var nextDelay atomic.Int64
+	runCodingCluster(t, func(c testCluster) {
+		defer time.Sleep(time.Minute)
+		isCodedWithDelay := func(size int, delay time.Duration) bool {
+			data := generateData(size)
+			_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut(data, func() { nextDelay.Store(int64(delay)) }))
+			require.NoError(c, err)
+			return len(c.lookUpEntry(data).Replicas) == 0
+		}
+		require.True(c, isCodedWithDelay(100*codedBlockSize, 3*time.Second))
+		require.False(c, isCodedWithDelay(101*codedBlockSize, 9*time.Second))
+		require.True(c, isCodedWithDelay(102*codedBlockSize, 0), "the host has just been late, and answers again")
+	}, assignThreeZones, delayBlobSyncs(func(config *node.Config) time.Duration {
+		if config.Host != "host-2" {
+			return 0
+		}
+		return time.Duration(nextDelay.Swap(0))
+	}))
 }

@@ -9,13 +9,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/platform/hedge"
+	"github.com/wutong-build/dedupvol/internal/platform/peerhealth"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 )
 
 // maxOpenAttempts bounds the rounds in which an upload replaces the hosts that do not accept their fragments.
 const maxOpenAttempts = 3
 
-// openFragmentSessions returns a session for each fragment of scheme, or nil if the responsive hosts cannot hold
+// openFragmentSessions returns a session for each fragment of scheme, or nil if the reachable hosts cannot hold
 // fragments with which a save is acknowledged. size is that of a replica.
 func (u *Uploader) openFragmentSessions(
 	ctx context.Context, scheme core.Scheme, size core.BlobSize, request uploadRequest,
@@ -23,11 +24,10 @@ func (u *Uploader) openFragmentSessions(
 	ctx, cancel := context.WithTimeout(ctx, blobrpc.ProgressTimeout)
 	defer cancel()
 	var failed []core.NodeID
-	isUnresponsive := func(node core.NodeID) bool { return !u.Peers.GetStatus(node).IsResponsive() }
 	for attempt := 0; attempt < maxOpenAttempts && ctx.Err() == nil; attempt++ {
 		kept := batching.Map(opened, func(s *session) core.NodeID { return s.node })
 		nodes, err := u.Placer.ChooseNodes(scheme, size, kept, failed)
-		if err != nil || slices.ContainsFunc(nodes, isUnresponsive) ||
+		if err != nil || slices.ContainsFunc(nodes, u.isUnreachable) ||
 			!u.topologies.GetTopology().CanAcknowledgeFragments(scheme, slices.Concat(kept, nodes)) {
 			break
 		}
@@ -52,6 +52,11 @@ func (u *Uploader) openFragmentSessions(
 	}
 	closeSessions(opened)
 	return nil
+}
+
+// isUnreachable excludes a node that was merely late. Under load most are, and replicas would double their writes.
+func (u *Uploader) isUnreachable(node core.NodeID) bool {
+	return u.Peers.GetStatus(node).Health == peerhealth.Down || node != u.Self && u.Endpoint.Silence().IsSilent(node)
 }
 
 // callHosts runs call for each of nodes at once, and returns the errors. Whenever getDelay accepts the nodes that have

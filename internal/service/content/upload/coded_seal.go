@@ -13,12 +13,17 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 )
 
-// pullBytesPerSecond estimates how fast a host decodes a replica from fragments.
-const pullBytesPerSecond = 100 << 20
+const (
+	// pullBytesPerSecond estimates how fast a host decodes a replica from fragments.
+	pullBytesPerSecond = 100 << 20
+	// fallbackDelay is the least wait for a reachable host without which the save needs replicas. Those triple its writes,
+	// so a shorter one would deepen an overload of the disks.
+	fallbackDelay = 4 * time.Second
+)
 
 // estimatePullDuration returns the time after which a replica that is decoded from fragments counts as late.
 func estimatePullDuration(size int64) time.Duration {
-	return hedge.StallDelay + time.Duration(size/(pullBytesPerSecond/1000))*time.Millisecond
+	return fallbackDelay + time.Duration(size/(pullBytesPerSecond/1000))*time.Millisecond
 }
 
 // sealCoded returns the fragments if a save may be acknowledged with them. Otherwise it returns replicas, which their
@@ -45,9 +50,6 @@ func (u *Upload) sealCoded(ctx context.Context) Sealed {
 // the sealed ones yield the content.
 func (s *codedStream) sealFragments(ctx context.Context, content core.Content) (_ Sealed, isSufficient bool) {
 	live, scheme := s.listLiveFragments(), s.layout.Scheme
-	canAcknowledge := func(nodes []core.NodeID) bool {
-		return s.uploader.topologies.GetTopology().CanAcknowledgeFragments(scheme, nodes)
-	}
 	nodes := batching.Map(live, func(f *fragmentUpload) core.NodeID { return f.node })
 	errs := s.uploader.callHosts(ctx, nodes, func(ctx context.Context, index int) error {
 		return live[index].sealBlob(ctx, content, s.layout)
@@ -55,7 +57,7 @@ func (s *codedStream) sealFragments(ctx context.Context, content core.Content) (
 		switch {
 		case len(succeeded) < scheme.DataCount:
 			return 0, false
-		case canAcknowledge(succeeded) || !canAcknowledge(nodes):
+		case s.canAcknowledge(succeeded) || !s.canAcknowledge(nodes):
 			return hedge.MaxDelay, true
 		}
 		return estimatePullDuration(content.Size), true
@@ -76,5 +78,5 @@ func (s *codedStream) sealFragments(ctx context.Context, content core.Content) (
 	}
 	// The hosts have confirmed their names, which the membership may no longer show.
 	slices.Sort(hostNames)
-	return sealed, len(slices.Compact(hostNames)) == len(sealed.Blobs) && canAcknowledge(core.ListNodes(sealed.Blobs))
+	return sealed, len(slices.Compact(hostNames)) == len(sealed.Blobs) && s.canAcknowledge(core.ListNodes(sealed.Blobs))
 }

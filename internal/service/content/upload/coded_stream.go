@@ -157,9 +157,10 @@ func (s *codedStream) listLiveFragments() []*fragmentUpload {
 }
 
 // waitForCells returns once no live session holds a cell. After each hedge.StallDelay, it ends the sessions that are
-// behind if the others leave a spare fragment. Otherwise the cause is load, or their own timeout follows.
+// behind if the others leave a spare fragment. Otherwise the cause is load, or their own timeout follows. It waits for
+// fallbackDelay before it gives up the acknowledgement with fragments for a host that is reachable.
 func (s *codedStream) waitForCells() {
-	ticker := time.NewTicker(hedge.StallDelay)
+	start, ticker := time.Now(), time.NewTicker(hedge.StallDelay)
 	defer ticker.Stop()
 	for _, fragment := range s.fragments {
 		for target := fragment.session; target.lastAppend != nil; {
@@ -170,20 +171,32 @@ func (s *codedStream) waitForCells() {
 				target.lastAppend = nil
 				s.recordFailure(target)
 			case <-ticker.C:
-				s.cancelStalledSessions()
+				s.cancelStalledSessions(time.Since(start) >= fallbackDelay)
 			}
 		}
 	}
 }
 
-func (s *codedStream) cancelStalledSessions() {
-	live := s.listLiveFragments()
-	stalled := slices.DeleteFunc(slices.Clone(live), func(f *fragmentUpload) bool { return f.session.hasAppended() })
-	if len(live)-len(stalled) > s.layout.DataCount {
-		for _, fragment := range stalled {
-			fragment.session.cancel(errSessionStalled)
+func (s *codedStream) cancelStalledSessions(acceptsFallback bool) {
+	var stalled []*session
+	var others []core.NodeID
+	for _, fragment := range s.listLiveFragments() {
+		if fragment.session.hasAppended() {
+			others = append(others, fragment.node)
+		} else {
+			stalled = append(stalled, fragment.session)
 		}
 	}
+	mayCancel := acceptsFallback || s.canAcknowledge(others)
+	for _, late := range stalled {
+		if len(others) > s.layout.DataCount && (mayCancel || s.uploader.isUnreachable(late.node)) {
+			late.cancel(errSessionStalled)
+		}
+	}
+}
+
+func (s *codedStream) canAcknowledge(nodes []core.NodeID) bool {
+	return s.uploader.topologies.GetTopology().CanAcknowledgeFragments(s.layout.Scheme, nodes)
 }
 
 func (s *codedStream) recordFailure(failed *session) {
