@@ -35,6 +35,9 @@ func runCopy(ctx context.Context, command *cli.Command, remote *client.Client) e
 			return err
 		}
 		source, target := formatDirectoryPrefix(source), formatDirectoryPrefix(target)
+		if err := checkPrefixName(ctx, remote, target); err != nil {
+			return err
+		}
 		if err := checkCopyTarget(ctx, remote, source, target); err != nil {
 			return err
 		}

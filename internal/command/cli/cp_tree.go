@@ -22,6 +22,9 @@ func runCopyPart(ctx context.Context, command *cli.Command, remote *client.Clien
 	target = resolveTargetPath(target, path.Base(source))
 	return reportProgress(command, "copied", func(counters *progress) error {
 		if part.member == "" {
+			if err := checkTreeName(ctx, remote, target); err != nil {
+				return err
+			}
 			result, err := remote.Copy(ctx, part.treePath, target, nil)
 			counters.addSave(result, 0)
 			return err
@@ -50,6 +53,9 @@ func runCopyPart(ctx context.Context, command *cli.Command, remote *client.Clien
 
 // copyMembers saves a directory of a tree as the tree at target. It reads a file only if the cluster asks for it.
 func (t transfer) copyMembers(ctx context.Context, opened openedPart, members []client.TreeMember, target string) error {
+	if err := checkTreeName(ctx, t.remote, target); err != nil {
+		return err
+	}
 	times, err := opened.ReadTimes(ctx)
 	if err != nil {
 		return err

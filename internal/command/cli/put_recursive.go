@@ -117,6 +117,9 @@ func (t localDirectory) walkDirectory(directory localFile, yield func(localFile,
 func (t transfer) putRecursively(
 	ctx context.Context, command *cli.Command, tree localDirectory, prefix string, options client.WriteOptions,
 ) error {
+	if err := checkPrefixName(ctx, t.remote, prefix); err != nil {
+		return err
+	}
 	if err := checkPutConflicts(ctx, command, t.remote, tree, prefix, options); err != nil {
 		return err
 	}

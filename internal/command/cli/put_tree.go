@@ -40,6 +40,9 @@ func checkPutTreeFlags(command *cli.Command) error {
 func (t transfer) putTree(
 	ctx context.Context, command *cli.Command, directory localDirectory, path string, attributes client.WriteOptions,
 ) error {
+	if err := checkTreeName(ctx, t.remote, path); err != nil {
+		return err
+	}
 	treeOptions, cache, err := readTreeOptions(command)
 	if err != nil {
 		return err
@@ -64,9 +67,6 @@ func (t transfer) putTree(
 		return err
 	}
 	t.progress.deduplicatedBytes.Store(t.progress.byteCount.Load() - result.SentBytes)
-	if checkPrefix(ctx, t.remote, path+"/") == nil {
-		fmt.Fprintf(command.Root().ErrWriter, "the ordinary files under %q hide members of the tree; rm -r %[1]q deletes them\n", path+"/")
-	}
 	return nil
 }
 

@@ -62,9 +62,7 @@ func isTree(ctx context.Context, remote *client.Client, path string) (bool, erro
 		return false, nil
 	}
 	file, err := remote.Stat(client.KeepLastRead(ctx), path)
-	failure, isResponse := errors.AsType[*client.Error](err)
-	isInvalidPath := isResponse && failure.Status == http.StatusBadRequest
-	if isInvalidPath || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrForbidden) {
+	if isUnreadable(err) {
 		return false, nil
 	}
 	return file.Tree != nil, err
@@ -107,17 +105,46 @@ func runInsideTree(ctx context.Context, command *cli.Command, remote *client.Cli
 	return action(ctx, command, remote, *part)
 }
 
-// refuseTreeSource returns client.ErrIsTree if a recursive command's first argument names a tree, which takes precedence
-// over the paths under it.
+// refuseTreeSource returns client.ErrIsTree if a recursive command's first argument names a tree, and another error if it
+// names ordinary paths too.
 func refuseTreeSource(ctx context.Context, command *cli.Command, remote *client.Client) error {
 	if !command.Bool("recursive") {
 		return nil
 	}
 	isFound, err := isTree(ctx, remote, command.Args().First())
 	if isFound {
-		return client.ErrIsTree
+		return cmp.Or(checkTreeName(ctx, remote, command.Args().First()), client.ErrIsTree)
 	}
 	return err
+}
+
+// checkTreeName refuses a tree at path beside ordinary files under it, since a reader could not tell which is current.
+func checkTreeName(ctx context.Context, remote *client.Client, path string) error {
+	err := checkPrefix(ctx, remote, path+"/")
+	if err == nil {
+		return fmt.Errorf("the ordinary files under %q conflict with a tree at %q; rm -r %[1]q deletes them", path+"/", path)
+	}
+	if isUnreadable(err) {
+		return nil
+	}
+	return err
+}
+
+// checkPrefixName is checkTreeName for a command that saves ordinary files under prefix.
+func checkPrefixName(ctx context.Context, remote *client.Client, prefix string) error {
+	path := strings.TrimSuffix(prefix, "/")
+	isFound, err := isTree(ctx, remote, path)
+	if isFound {
+		return fmt.Errorf("%q is a tree; replace it with put --tree, or delete it first", path)
+	}
+	return err
+}
+
+// isUnreadable reports whether err means that a path or a prefix is absent, forbidden or invalid.
+func isUnreadable(err error) bool {
+	failure, isResponse := errors.AsType[*client.Error](err)
+	return isResponse && failure.Status == http.StatusBadRequest ||
+		errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrForbidden)
 }
 
 // openedPart is a treePart with a lease.

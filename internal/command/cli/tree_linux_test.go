@@ -89,6 +89,21 @@ func TestTreeCommands(t *testing.T) {
 		require.Empty(t, requireSuccess(t, "ls s"))
 	})
 
+	t.Run("a tree and ordinary paths do not share a name", func(t *testing.T) {
+		requireSuccess(t, "put --tree source pair/tree")
+		requireSuccess(t, "put -r source pair/files")
+		for _, line := range []string{"put -r source pair/tree", "put -r source pair/tree/", "cp -r pair/files pair/tree"} {
+			requireFailure(t, line, `"pair/tree" is a tree`)
+		}
+		for _, line := range []string{"put --tree source pair/files", "cp -r pair/tree pair/files", "cp pair/tree/src pair/files"} {
+			requireFailure(t, line, `ordinary files under "pair/files/"`)
+		}
+		requireSuccess(t, "put - pair/tree/tool")
+		requireFailure(t, "get -r pair/tree ambiguous", `ordinary files under "pair/tree/"`)
+		requireSuccess(t, "rm -r pair/tree/")
+		requireSuccess(t, "get -r pair/tree ambiguous")
+	})
+
 	t.Run("put", func(t *testing.T) {
 		getHash := func() string { return regexp.MustCompile(`sha256.*`).FindString(requireSuccess(t, "stat untimed")) }
 		requireSuccess(t, "put --tree source untimed")

@@ -66,7 +66,7 @@ func Start(ctx context.Context, source *client.Tree, directory string, options O
 		MountOptions: fuse.MountOptions{
 			Name: "dedupvol", FsName: "dedupvol", Options: []string{"ro", "default_permissions"}, AllowOther: options.AllowsOtherUsers,
 			DirectMount: true, DirectMountFlags: unix.MS_RDONLY | unix.MS_NOSUID | unix.MS_NODEV,
-			DisableXAttrs: true, EnableSymlinkCaching: true, MaxWrite: 1 << 20,
+			DisableXAttrs: true, DisableSplice: true, EnableSymlinkCaching: true, MaxWrite: 1 << 20,
 		},
 	})
 	if err != nil {
