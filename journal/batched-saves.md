@@ -105,6 +105,25 @@ A cleaner run of fe70f05 used `jobs --rate 10 --duration 10s` on two clusters of
 A scattered job takes 1.2 times as long at the median, and 1.5 to 2.1 times at the p99. It costs up to twice the CPU, of which about half of the
 difference continues without jobs, partly because those shards were still splitting.
 
+## One probe and one seal for each host
+
+On 96 hosts, a batch of 200 files made 262 probes, 24 seals and 18 entries in the namespace. We had counted on the lanes to merge those. But each index shard
+answers at its own time, a lane with few items starts them at once, and the groups never meet again. So the first option above was right for the files of one request.
+
+A batch now holds its probes and seals until all its lookups have answered, or one suspicion delay has passed. Single requests still wait for nobody.
+Two clusters of 28 nodes and 90 shards ran `fleet-fill --clients 1` at the same time on 4 busy cores, three times:
+
+| For a batch of 200 | Without the barrier | With it |
+|---|---|---|
+| CPU, ms | 493; 414; 405 | 350; 398; 330 |
+| p50, ms | 183; 157; 195 | 136; 169; 136 |
+| Probes | 88; 67; 73 | 64; 42; 41 |
+| Fsyncs of blobs | 40; 27; 33 | 7; 4; 3 |
+| Entries in the namespace | 13; 12; 10 | 6; 3; 4 |
+| Entries in the index | 67; 43; 62 | 43; 62; 41 |
+
+The index remains: each shard with a new file writes an entry on four voters, and a call for each host would not change that. [Larger index shards](request-wakeups.md#larger-index-shards) would.
+
 ## Bursty traffic on few cores
 
 Four nodes on five cores of an 8-core VM, with the load generator on the other three. Three VMs ran all builds twice, each in another

@@ -34,6 +34,9 @@ designs of the save", and "Remove the switches for alternative designs of the sa
 | Their p99 | 28, 57, 59 ms | 32, 50, 55 ms |
 | [24 processes](fewer-hosts-per-save.md#method): the probe's share of the slowest 1% of duplicates | 9 to 19% in six runs | 23 to 24% in three |
 
+That choice is for single saves. In a profile of four `put -r` of the Go source tree on 12 nodes, the hashing was 21% of the nodes' CPU time, a third of it decompression.
+More than 32 contents that are probed together therefore wait for the margin. A slow host delays such a batch by 20 ms.
+
 Larger content waits for the margin as long as its hashing would take, because a verification outlasts its caller and reads every blob.
 
 ## What the margin replaced

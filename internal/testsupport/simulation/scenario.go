@@ -98,7 +98,7 @@ func drawScenario() *scenario {
 		s.paths = append(s.paths, core.Path(fmt.Sprintf("build/%02d", index)))
 	}
 	for range choose(2, 4, 16) {
-		smallSize := 1 + rand.IntN(blockSize)
+		smallSize := 1 + rand.IntN(choose(blockSize, blockSize, blockSize/8)) // Only the smallest links have a hint of replicas.
 		size := choose(rand.IntN(2), smallSize, smallSize, blockSize*rand.IntN(4), rand.IntN(8*blockSize))
 		s.contents = append(s.contents, s.createContent(size))
 	}

@@ -1,0 +1,46 @@
+# A chain of witnesses
+
+## Problem
+
+With six voters, a read asks three witnesses beside the leader. That was six of its eight frames for the link, and the largest single cause of frames: over a quarter of all at the
+design peak. Each call also took a goroutine at the router and a worker at the witness. Two witnesses would not do, because a copied disk could then give a stale read.
+
+## Options
+
+| Option | Frames for three witnesses | Result |
+|---|---|---|
+| A call to each | 6 | Version 4 still uses it. |
+| A one-way message to each, which the connection's reader answers itself | 6 | Built. No goroutine wakes at a witness. |
+| **One message that visits them in turn** | 4 | Built and kept. The router wakes once. |
+| The leader as the end of the chain | 3 | Not built. The query would leave the router's calls, with their redirects and timeouts, and wait for all witnesses first. |
+| The leader gathers reads for one ReadIndex round | 10, shared | Not built. By calculation, a wait of 2 ms would save under a fifth of the rounds, since few shards have two reads in that time. |
+
+"Send one message through the witnesses of a read" has the first three behind a switch, and "Keep only the chain of witnesses" removes it.
+
+A report is evidence only if it was made after the read began. A response proved that by its call. A chain has a random ID, which its router forgets at the first reply.
+The endpoint sees only the last witness, so the router checks the others for a declared loss.
+
+Three clusters of 20 nodes ran `fleet` side by side, [as below](request-wakeups.md#measurements), once:
+
+| | Calls | Messages | Chain |
+|---|---|---|---|
+| Frames for a request | 14.3 | 14.5 | 12.6 |
+| CPU for a request, ms | 4.08 | 3.94 | 3.96 |
+| p50 of a read, ms | 5.7 | 5.5 | 5.4 |
+
+The CPU times differ by no more than their noise. We kept the chain because a frame between machines also costs the kernel, which those figures omit.
+
+**The price** is a second round trip for the link. On 96 hosts, a typical read spent 7.6 ms there instead of 6.4, in one run each on different VMs. The [hint](replica-hints.md) took 1.0 ms off its next step.
+The chain could overlap the fetch of the content. That needs a link that is not yet confirmed in all layers up to the response, and we did not build it.
+
+## Late witnesses
+
+With six voters on 96 hosts, a request caused 0.63 heartbeats and as many responses, although [requests leave a shard idle](idle-writes.md). We attribute them to ReadIndex: one witness that was 20 ms late
+ended the use of witnesses for 5 s, and the p99 of a bare round trip was 19 ms.
+
+The wait now follows the node's suspicion delay. A failure costs 0.2 s of ReadIndex, and only a second one within 8 reads 5 s. The next run, on noisier VMs, had 0.40 heartbeats.
+We did not find out how many of those belong to ReadIndex, and how many to shards that elections and moves had made active.
+
+## Checks
+
+The simulation finds a router that ignores its chain (`read-without-witnesses`) at seed 157. Package tests cover a repeated reply, a chain that ends early and a lost witness.
