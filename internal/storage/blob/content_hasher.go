@@ -30,7 +30,7 @@ type blockSummary struct {
 	end       Checkpoint
 	checksums [sliceCount]uint32
 	rawSize   int32
-	// These describe the frames that HashStoredBlock has decoded, and are otherwise zero.
+	// These describe the frames of HashStoredBlock or RecordFrames, and are otherwise zero.
 	frameSize     int32
 	frameChecksum uint32
 }
@@ -75,6 +75,19 @@ func (h *ContentHasher) getSummary(index int64) blockSummary {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.blocks[index]
+}
+
+// RecordFrames spares VerifyStoredBlock the decoding of frames, which the caller has decoded to data. It does nothing
+// unless data was hashed as block index.
+func (h *ContentHasher) RecordFrames(index int64, data, frames []byte) {
+	summary := h.getSummary(index)
+	if len(data) != int(summary.rawSize) || !matchesChecksums(data, h.blockSize/sliceCount, summary.checksums[:]) {
+		return
+	}
+	checksum := crc32.Checksum(frames, castagnoli)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.blocks[index].frameSize, h.blocks[index].frameChecksum = int32(len(frames)), checksum
 }
 
 // VerifyStoredBlock returns core.ErrCorrupt unless stored decodes to the bytes that were hashed as block index.

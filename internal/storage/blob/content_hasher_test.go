@@ -52,7 +52,12 @@ func TestStoredBlockMustDecodeToTheHashedBytes(t *testing.T) {
 	}
 	require.Equal(t, c.layout.Fingerprint, fromFrames.GetFingerprint())
 	require.True(t, CompressBlock(c.blocks[1], nil).IsCompressed())
-	for _, hasher := range []*ContentHasher{c.ContentHasher, fromFrames} {
+	recorded := newHashedContent(1)
+	for _, data := range [][]byte{c.blocks[1], other.blocks[1]} { // The bytes of the second have changed since their hashing.
+		recorded.RecordFrames(1, data, CompressBlock(data, nil).Data)
+	}
+	require.NotZero(t, recorded.getSummary(1).frameSize)
+	for _, hasher := range []*ContentHasher{c.ContentHasher, fromFrames, recorded.ContentHasher} {
 		for index := range c.layout.CountBlocks() {
 			stored := slices.Clone(CompressBlock(c.blocks[index], nil).Data)
 			require.NoError(t, hasher.VerifyStoredBlock(index, c.blocks[index]))

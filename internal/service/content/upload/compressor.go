@@ -5,6 +5,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/compression"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
 const (
@@ -34,12 +35,12 @@ func (c *compressor) hasSpareCore() bool { return len(c.slots) < c.spareSlotCoun
 
 // startCompression waits for a slot, and then runs compressInPlace in the background. Nobody may
 // access block.data until the result is closed.
-func (c *compressor) startCompression(block *buffer.Buffer) <-chan struct{} {
+func (c *compressor) startCompression(block *buffer.Buffer, hasher *blob.ContentHasher, index int64) <-chan struct{} {
 	c.slots <- struct{}{}
 	finished := make(chan struct{})
 	block.Retain()
 	go func() {
-		compressInPlace(block)
+		compressInPlace(block, hasher, index)
 		block.Release()
 		close(finished)
 		<-c.slots
@@ -59,11 +60,13 @@ func compressBody(body, output []byte) []byte {
 	return body
 }
 
-// compressInPlace replaces the bytes of block with their zstd frame, unless they are incompressible.
-func compressInPlace(block *buffer.Buffer) {
+// compressInPlace replaces the bytes of block with their zstd frame, unless they are incompressible. hasher has
+// hashed them as block index.
+func compressInPlace(block *buffer.Buffer, hasher *blob.ContentHasher, index int64) {
 	output := buffer.New(len(block.Data))
 	defer output.Release()
 	if frame := compression.CompressBlock(block.Data, output.Data); frame != nil {
+		hasher.RecordFrames(index, block.Data, frame)
 		block.Data = append(block.Data[:0], frame...)
 	}
 }

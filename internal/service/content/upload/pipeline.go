@@ -114,8 +114,9 @@ func (u *Upload) prepareAppend(block *buffer.Buffer, end blob.Checkpoint) operat
 	op.block, op.command.IsNew = block, u.isNew || u.isDirect
 	compressor := u.uploader.compressor
 	if u.isSampling || u.coded != nil || !compressor.isDeferred && (compressor.hasSpareCore() || !u.mayWasteCompression(block)) {
-		op.command.IsFinal, op.compressed = true, compressor.startCompression(block)
+		op.command.IsFinal, op.compressed = true, compressor.startCompression(block, u.hasher, u.appendCount)
 	}
+	u.appendCount++
 	return op
 }
 
