@@ -329,3 +329,17 @@ func TestCodedUploadKeepsALateHost(t *testing.T) {
 		return time.Duration(nextDelay.Swap(0))
 	}))
 }
+
+// S3's multipart uploads and the registry's chunked ones end with a concatenation.
+func TestConcatenationOfCodedPartsIsCoded(t *testing.T) {
+	runCodingCluster(t, func(c testCluster) {
+		const firstSize = 30*codedBlockSize + 1
+		data := generateData(50 * codedBlockSize)
+		parts := []core.File{c.putFile(0, "first", data[:firstSize]).File, c.putFile(1, "second", data[firstSize:]).File}
+		result, err := c.getVolume(2).Concatenate(c.Context(), volume.Target{Path: "whole"}, parts)
+		require.NoError(c, err)
+		require.EqualValues(c, md5.Sum(data), result.File.MD5)
+		require.Empty(c, c.lookUpEntry(data).Replicas)
+		c.requireContent(3, "whole", data)
+	})
+}
