@@ -18,3 +18,12 @@ A leader counts as far behind only while a pass over a class takes more than 5 s
 conversion keeps failing. The threshold is 5 minutes, because the pacing of encodings stops yielding to small saves after 4.
 
 The signal travels with the miss of a lookup, which precedes each seal, so it costs no message.
+
+A test with slow conversions shows the switch in both directions, and the simulation codes small saves in every large seed. No real cluster was
+overloaded for the 5 minutes, so the rate of saves in that state is not measured.
+
+## The time with two replicas
+
+`scripts/measure-large-saves.sh bin/dedupvol 'window 16000 300 sustained'` saves 300 files beside a closed loop of 64 clients, and polls
+their entries. On 12 nodes and 32 cores, the p99 from the acknowledgement to the third listed replica was 57, 68 and 38 ms, and the longest 86 ms.
+Those times include the start of `curl`. No node failed. After a coordinator's crash, the conversion adds the replica in 10 to 30 s.

@@ -32,3 +32,92 @@ with blocks of 256 bytes, every body is small enough to take a claim. The saves 
 
 A mutation that links after a refusal survived 30 seeds, and was dropped. It is harmless unless the winner's fragments are lost within
 the race.
+
+## Against conversion afterwards
+
+`artifacts --rate 16 --duration 25s --count 40 --size 128MB` has real sizes, reads four fifths of its files within 10 s of their save, and
+deletes as many files as it saves. It ran on 12 nodes with epochs of 3 s, on four cores of a busy machine, three times in turn.
+
+| | Conversion | Coded upload |
+|---|---|---|
+| CPU ms for a request | 24.8; 22.2; 27.3 | 19.1; 17.9; 17.9 |
+| kB written for a request | 1,873; 1,910; 1,983 | 832; 779; 748 |
+| kB between peers | 3,066; 3,219; 3,750 | 2,948; 2,656; 2,765 |
+| Saves from 1 MiB, p50 in ms | 47; 65; 73 | 37; 33; 26 |
+| Reads, p50 in ms | 18; 19; 27 | 13; 8; 7 |
+
+The first column includes the conversion of the 40 files of the pool. That pool was too small, so in both a quarter of the deletes found no
+file. Short-lived files do not favor replicas at all: three of them are more bytes than a code. **Modeled hard disks were not measured.** Fragments
+of up to 128 MiB take the same path to them as before. A file that is reclaimed before its conversion never reached a disk, and now may.
+
+## The goals
+
+`scripts/measure-large-saves.sh` ran three times on a quiet 32-core VM, with 12 nodes of `rs(6,3)`, before "Keep a late host in a coded upload" and
+"Decode the frames of a coded upload once". **The VM's one disk slowed down to a few hundred MB/s during each run,** so all rates of new bytes are
+those of the disk. e0dbde8 reached the time limit in every run, and a dash marks what it did not finish.
+
+| MB/s | Coded upload | e0dbde8, before its conversion | MinIO | Goal |
+|---|---|---|---|---|
+| 10 GB of new 32 MiB files | 1,022; 777; 500 | -; 335; 322 | 642; 312; 410 | 1.2x MinIO: met, 1.9x |
+| 3 GB more through S3 | 298; 261; 461 | | | |
+| 70% duplicates, after those | 3,795; 3,370; 3,474 | -; 3,178; 2,808 | 372; 877; 303 | 4x: not shown |
+| The same through S3 | 2,635; 2,417; 2,862 | - | | 2x: not shown |
+| One stream of 1 GiB | 188; 321; 353 | - | 235; 397; 539 | 1,300: not shown |
+| The same through S3 | 585; 495; 277 | | | |
+| The registry, 47 MB in a chunked `PATCH` | 1,120; 925; 899 | | | |
+| Compressible executables of 47 MB | 1,126; 1,066; 1,109 | | | |
+
+MinIO writes each duplicate, so the slow disk flatters the ratios of 9x and 7x. Against its 1,854 MB/s on a faster disk they would be 1.9x and 1.4x.
+The first native stream wrote 3 bytes for each, probably through the mistake described below.
+The drop of `large-duplicate` below 1,000 MB/s after the third replica did not recur, now that no conversion follows the earlier files.
+
+| For a new MB | Quiet, 32 cores | Four saturated cores | Goal |
+|---|---|---|---|
+| CPU ms, native, 32 to 47 MB | 7.6; 8.2; 8.3 | 5.1; 5.9; 5.4 | 4: **missed** (e0dbde8: 14 to 28) |
+| S3, with its MD5 | 9.9; 10.1; 10.2 | | |
+| The registry | 7.4; 7.5; 8.0 | | |
+| Compressible | 17.2; 17.7; 17.0 | 13.0; 12.9; 13.6 | |
+| 5.3 MB | | 9.4; 11.5; 10.1 | 7: **missed** (27 to 37) |
+| MB written | 1.50; compressible 0.59 | 1.50; at 5.3 MB 1.53 | 1.6: met |
+| MB on the network, the client's included | | 2.4 | 2.5: met |
+
+Idle cores cost more for each byte, presumably because each block then wakes a sleeping thread.
+
+## Single changes
+
+These ran on the four cores, three times in turn.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Duplicates stay in memory, and take their MD5 from the index (before: e0dbde8) | S3, 23 MB, 70% duplicates, MB/s | 585; 653; 601 | 1,135; 1,022; 1,041 |
+| Each zstd frame is decoded once | Compressible, CPU ms for a MB | 13.0; 12.9; 13.6 | 11.6; 10.8; 12.1 |
+| A late host stays in the upload | MB written for a MB | 1.6 to 2.1 in 11 runs | 1.50 in 3 |
+
+**The last was a mistake of the first version.** It refused a code if a chosen host was marked unresponsive. But a node marks each host that loses the
+hedge of a read, so after a burst of reads on saturated cores, its saves wrote replicas for 5 s. It also gave up a needed host after 1 s. Both made
+the disks write more just when they were behind.
+
+## What stands in the way
+
+A profile of 40 MB files has 4.6 ms for a MB:
+
+| ms | Spent on |
+|---|---|
+| 1.3 | System calls: sockets, and 0.3 for direct writes |
+| 1.0 | AES-GCM, and copies, most of them around `crypto/tls` |
+| 0.7 | CRC32C in four passes, XXH3, and the parity with its check |
+| 0.5 | SHA-256 |
+| 0.2 | The test for incompressible blocks |
+| 0.9 | The scheduler, Raft and the rest |
+
+A file of 5 MB adds about 22 ms for its nine streams, files and 36 fsyncs. "Try three cheaper paths for the bytes of coded uploads" has these designs, and
+"Remove the three trial paths of coded uploads" removes them.
+
+| CPU ms for a MB | 47 MB | 5.3 MB | Verdict |
+|---|---|---|---|
+| As kept | 5.4; 6.0; 6.2 | 9.4; 11.5; 10.1 | |
+| AES-GCM records of 128 KiB outside `crypto/tls` | 5.9; 5.0 (one result was lost) | 10.1; 8.4; 8.4 | About 10% less, for a record layer of our own |
+| Socket calls of 512 KiB | 5.5; 5.3; 5.4 | 11.6; 9.9; 9.0 | Within the noise, for four times the memory of a stream |
+| Fragments of one block as records in a segment | 6.0; 6.8; 6.3 | 12.1; 13.2; 12.9 | Worse, although it needs no file and one fsync. It copies each fragment into the page cache. |
+
+The last design does not affect files of 47 MB, so that cell shows the noise. None reaches either goal: the transfer alone takes over 2 ms for a MB.
