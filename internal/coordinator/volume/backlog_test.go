@@ -57,12 +57,12 @@ func TestSavesCodeAllSizesWhileConversionsAreFarBehind(t *testing.T) {
 			require.False(c, isCodedAtOnce(codedBlockSize))
 		}
 		c.WaitUntil(func() error {
-			if !isCodedAtOnce(codedBlockSize) {
+			// The large body is streamed before its own lookup, so it follows the report of the small one's leader.
+			if !isCodedAtOnce(codedBlockSize) || !isCodedAtOnce(2*codedBlockSize) {
 				return fmt.Errorf("save %d has written replicas", fileCount)
 			}
 			return nil
 		})
-		require.True(c, isCodedAtOnce(2*codedBlockSize))
 		require.False(c, isCodedAtOnce(100), "too small for a code")
 
 		delay.Store(0)
