@@ -55,3 +55,16 @@ They were 14% idle, where they had been 26%, and three hosts still held up half 
 
 What stands in the way is the 2.6 ms of CPU for a file in that run: 200,000 files a second would take 520 cores. A batch of 200 caused 2,435 frames, since `--split-rows 20000` soon spreads it over
 dozens of index shards. Hot nodes add to those: while most nodes lead nothing, the median queueing is zero, so any index leader with 1 ms of it counts as hot and splits.
+
+## 400 hosts
+
+One run had all the changes above, on 100 VMs that lost 12 to 16% of their time. **Both goals are missed.**
+
+| Phase | Result |
+|---|---|
+| The first minute of a fill, with the default split size | About 20,000 files a second from 5 to 25 s, and 55,000 from 30 s on. It ended with 85 namespace shards, 118 index shards and at most 9 replicas on a node. The machines were 39% idle on average, and a file cost 2.4 ms. |
+| The next minute, with `--split-rows 20000` | 52,000 files a second at 3.4 ms each, on machines that were 14% idle. No host held up more than 9% of the batches. |
+| The design peak, about 3 minutes after the fill and 1 after a restart | No move. 141 elections in 60 s, nearly all handovers. No host held up more than 3% of the slow requests. |
+
+Thirteen nodes became [slow](slow-hosts.md) in that minute, and 14 recovered. At four leaders for each node, that explains three quarters of the elections. Many of those verdicts blamed the network, which has no growing delay before
+a recovery, as the processor has. Giving all verdicts that delay is the next step. Why the first 25 s of the fill were slow was not examined.
