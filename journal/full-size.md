@@ -185,3 +185,8 @@ Shards now have six voters, large files are coded during their upload, pull stor
 those do on separate machines, and what must be fixed before a run on 400 hosts? The set-up is the same.
 
 A second run asks whether the faster moves spread a fill, and whether [stripes](hot-ranges.md) give one prefix four times the rate of one leader.
+
+## 400 and 1,000 hosts with six voters
+
+No run of version 5 has had more than 96 hosts. Which goals does it meet on the set-up of the first run, does `status` stay healthy there without a fault, and what is the next limit?
+Only 400 cores give the busiest project its real load, and the watermark its 1,500 shards.
