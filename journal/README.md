@@ -40,11 +40,16 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Checksums of the replicas in production](replica-checksums.md)
 - [Needless moves after a fill](needless-moves.md)
 - [The packages of a shard](shard-packages.md)
+- [Six voters, and restarts beside dead hosts](six-voters.md)
+- [A chain of witnesses](witness-chain.md)
+- [Failure detection in a saturated cluster](slow-cluster-backoff.md)
 
 ## Blobs and disks
 
 - [Where small blobs live](small-blobs.md)
 - [Garbage below the compaction thresholds](residual-garbage.md)
+- [The disk bytes of small blobs](deferred-compaction.md)
+- [One SHA-256 for a save, and short ranges](hash-once.md)
 - [Erasing small blobs in place](erasure-in-place.md)
 - [Buffered or direct I/O for large blobs](large-blob-io.md)
 - [Blobs whose catalog rows are lost](lost-catalog.md)
@@ -70,6 +75,8 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [The passes over a large file](byte-passes.md)
 - [The floor and the order of a repair](repair-floor.md)
 - [One fragment for a duplicate while a zone is down](spare-fragment.md)
+- [Coding during the upload](inline-coding.md)
+- [A bound on the backlog of conversions](bounded-backlog.md)
 
 ## Trees
 
@@ -78,12 +85,18 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [When a reused subtree skips its probes](tree-durability.md)
 - [What a token must prove](tree-access.md)
 - [Audits, recovery, quotas and backups](tree-operations.md)
-- [The order of the work](tree-plan.md)
+- [The HTTP protocol of trees](tree-protocol.md)
+- [Trees as tar streams, and in S3](tree-streams.md)
+- [The nodes' CPU for the read of a tree](tree-reads.md)
+- [The agent's side of trees: extraction, the cache and the mount](tree-cache.md)
+- [Trees beside a tar.zst and `put -r`](tree-measurements.md)
+- [The checks of trees, and what is left](tree-plan.md)
 
 ## Clients and front ends
 
 - [Client failover](client-failover.md)
 - [Which node a client calls](endpoint-selection.md)
+- [One layer between the protocols and the volume](access-layer.md)
 - [Uploading while the client hashes](overlapped-hash.md)
 - [The cost of `get -r`](recursive-get.md)
 - [Memory for buffered request bodies](request-body-budget.md)
@@ -149,6 +162,11 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Elections and refusals under load](leader-overload.md)
 - [Hot ranges](hot-ranges.md)
 - [Reads at followers](follower-reads.md)
+- [Striped ranges](stripes.md)
+- [The spread of a new cluster](quick-spread.md)
+- [Overload of a whole cluster](overload.md)
+- [A hint of replicas in the link](replica-hints.md)
+- [The cost of a request with six voters](request-wakeups.md)
 
 ## Testing
 

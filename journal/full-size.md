@@ -186,7 +186,59 @@ those do on separate machines, and what must be fixed before a run on 400 hosts?
 
 A second run asks whether the faster moves spread a fill, and whether [stripes](hot-ranges.md) give one prefix four times the rate of one leader.
 
+| One run each | Five voters, above | Six voters | With stripes, faster moves and the chain of witnesses |
+|---|---|---|---|
+| Fill, files a second | 22,500 | 16,400 | 15,400 |
+| Replicas on a node after it: least, median, most | Median 11, most 64 | 1, 7, 48 | 8, 10, 14 |
+| Design peak: p50 of a new save over the limit; p99 over a round trip's | 2.0; 5.5 | 1.9; 5.9 | 2.0; 6.3 |
+| CPU for a request, ms; frames | 3.0; 11.2 | 3.7; 14.7 | 3.5; 12.4 |
+| Time lost to other tenants at the peak | | 5% | 8% |
+
+**The fill became slower.** At first the halves of each split stayed on six hosts, which saturated as followers ([the causes](quick-spread.md)). Once they spread, the machines were only 14% idle, at 2.6 ms
+for a file and 2,435 frames for a batch, of which 420 were pings for late calls. Those led to [the backoff](slow-cluster-backoff.md). [Stripes](stripes.md) has the run with one prefix.
+
 ## 400 and 1,000 hosts with six voters
 
 No run of version 5 has had more than 96 hosts. Which goals does it meet on the set-up of the first run, does `status` stay healthy there without a fault, and what is the next limit?
 Only 400 cores give the busiest project its real load, and the watermark its 1,500 shards.
+
+The code is that of the commit "Record the cost of reading a tree, and the checks of its access". A fill of two minutes left 5.6 million paths in 1,370 shards, and all nodes then restarted with the defaults.
+**Other tenants took 14 to 16% of the VMs' time**, against 10% in the run of e0dbde8, which was on other VMs. No read was wrong. Each row is one run, and a failed save counts as infinitely slow.
+
+| Saves/s | New save, p50 in ms | Limit | Over it | p99 in ms | Round trip, p99 | Over it | CPU for a request, ms | Disk bytes for a new byte | Elections | Failed saves |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 5,000, the design peak, 60 s | 42 | 16.3 | 2.6 | 503 | 62 | 8.2 | 3.4 | 13 | 256 | 0 |
+| The same again | 37 | 15.0 | 2.5 | 374 | 52 | 7.2 | 3.4 | 15 | 141 | 0 |
+| The same for 45 s; a zone is cut off after about 23 s | 42 | 15.8 | 2.6 | 421 | 62 | 6.8 | | | 140 | 0 |
+| 15,000, 40 s | 842 | 62 | 14 | 29,000 | 339 | 86 | 2.2 | 10 | 671 | **0.5%** |
+| Goal at the design peak | | | 2 | 150 | | 3 | 1.5 | 6 | 0 | 0 |
+
+| Steps of the second run, mean ms | All | `lookup` | `seal` or `probe` | `link` | `commit`, beside `link` | `resolve` | `open` |
+|---|---|---|---|---|---|---|---|
+| New save, typical | 34 | 5 | 8 | 16 | 16 | | |
+| Its slowest 1% | 543 | 116 | 95 | 199 | 193 | | |
+| Duplicate with a body, typical | 29 | 4 | 6 | 18 | | | |
+| Its slowest 1% | 501 | 41 | 109 | 300 | | | |
+| Read, typical | 14 | | | | | 12 | 1 |
+| Its slowest 1% | 246 | | | | | 193 | 46 |
+
+| The machines' time in that run | Nodes | Kernel and tunnel outside them | Generators | Waiting for disks | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| | 26% | 18% | 5% | 5% | 14% | 32% |
+
+**Why the last were last.** The hot host is gone: none held up more than 3% of the requests over 50 ms, against about half with e0dbde8. The tail is spread over all steps and hosts, as it would be if it came from the
+VMs' stolen time, in which a bare round trip and a bare fsync both had a p99 near 50 ms. A save waits for about four round trips and two fsyncs in a row, and its leader cannot be hedged. We did not measure
+that connection directly. A request still takes 12.4 frames, 1.9 fsyncs and 44 context switches, and [no single cost](request-wakeups.md) is large.
+
+At 15,000 saves a second the machines were 6% idle. They acknowledged about 13,000 a second throughout, and refused the rest, with a p99 of 0.5 to 2 s. Of the 447 elections in the measured 32 s, 91 followed a timeout, and most others
+were handovers. So the capacity is below that goal, and refusals do not yet prevent all elections.
+
+| Other phases | Result |
+|---|---|
+| Fill of a new cluster, with the default flags | 37,000 files/s over the first minute, and 55,000 in its second half, against e0dbde8's 39,000. The p99 of a batch was 20 s, and 31,884 saves were logged with an unknown outcome and repeated. |
+| All nodes are killed and restarted | The first machine's were ready after about 3 s, twice. |
+| `status` without a fault | Healthy in six samples. It had `voters_misplaced` seconds after `init`, and `content_degraded` right after the second fill and 20 s after the restart. It never had `content_misplaced` or `cleanup_failing`. |
+
+Timeouts of the watermark were still logged, about 150 in a minute.
+
+The phases with large files and with 1,000 nodes ran too, but their reports exceeded the limit of one transfer, and we gave the machines back before we noticed. Only 2 of 100 remain, so they are not used here.

@@ -42,3 +42,6 @@ The first run at 200 ms and the one at 100 ms are pessimistic, because machines 
 
 **The limit costs throughput.** Long queues make large batches, and 20,000 refusals a second cost the nodes and the generators processor time. The target is
 therefore 400 ms. The first 3 s count as a burst, in which refusals take up to that long.
+
+With 400 ms and six voters, 96 hosts were offered 9,600 saves a second, well over twice their capacity, which that run did not measure. They acknowledged about 4,500 a second, with a p99 of 1.4 to 3.4 s at the
+coordinators. One election followed a timeout, and 2% of the saves failed after 30 s of retries. [400 hosts](full-size.md#400-and-1000-hosts-with-six-voters) had more such elections. **No run has shown 90% of the capacity.**
