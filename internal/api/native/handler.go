@@ -17,11 +17,11 @@ import (
 
 // NewHandler returns the handler of /v1/files, /v1/batch, /v1/trees and /v1/tree-lease. The last two need access.Gate.WithTrees.
 func NewHandler(gate *access.Gate) http.Handler {
-	blocks := treestream.NewCache()
+	blocks, stager := treestream.NewCache(), treestream.NewStager()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		session, err := api.Authenticate(r, gate)
 		if err == nil {
-			err = handler{session, blocks}.routeRequest(w, r)
+			err = handler{session, blocks, stager}.routeRequest(w, r)
 		}
 		if errors.Is(err, core.ErrUnauthenticated) {
 			// wget sends its password only after this challenge. The routes that the status page calls
@@ -38,6 +38,7 @@ func NewHandler(gate *access.Gate) http.Handler {
 type handler struct {
 	session *access.Session
 	blocks  *treestream.Cache
+	stager  *treestream.Stager
 }
 
 func (h handler) routeRequest(w http.ResponseWriter, r *http.Request) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/tree"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
 // listingBufferSize lets hundreds of lines share one write to the socket.
@@ -185,7 +186,8 @@ func (h handler) serveArchive(w http.ResponseWriter, r *http.Request, version *t
 	if isZstd {
 		header.Set("Content-Encoding", wire.ZstdEncoding)
 	}
-	return api.StreamResponse(w, r, header, func(response io.Writer) error { return archive.Send(r.Context(), response, isZstd) })
+	ctx := routing.WithWindowWait(r.Context())
+	return api.StreamResponse(w, r, header, func(response io.Writer) error { return archive.Send(ctx, response, isZstd) })
 }
 
 // serveBlock answers wire.TreeReadRoute.

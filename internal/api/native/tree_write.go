@@ -9,11 +9,11 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/access"
-	"github.com/wutong-build/dedupvol/internal/api/treestream"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/tree"
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
 func (h handler) routeTreeRequest(w http.ResponseWriter, r *http.Request, path string) error {
@@ -86,7 +86,8 @@ func (h handler) saveTar(ctx context.Context, write *access.Write, request *writ
 		h.session.RecallWrite(ctx, write)
 		return
 	}
-	root, err := treestream.StageTar(ctx, lease, request.body, keepsTimes)
+	ctx = routing.WithWindowWait(ctx)
+	root, err := h.stager.StageTar(ctx, lease, request.body, keepsTimes)
 	if write.Err = err; err == nil {
 		h.session.PublishTree(ctx, write, root, lease.GetID(), "")
 	} else {
@@ -96,7 +97,8 @@ func (h handler) saveTar(ctx context.Context, write *access.Write, request *writ
 		closeLease(ctx, lease)
 	}
 	switch {
-	case errors.Is(write.Err, trees.ErrLeaseEnded): // The client has no lease, and may repeat the request.
+	case errors.Is(write.Err, trees.ErrLeaseEnded), errors.Is(write.Err, core.ErrContentMissing) && lease.GetBase() == nil:
+		// The client has no lease and has sent every file, so it may repeat the request.
 		write.Err = fmt.Errorf("%w: the save was interrupted (%s)", core.ErrUnavailable, write.Err.Error())
 	case errors.Is(write.Err, core.ErrContentMissing):
 		write.Err = fmt.Errorf("%w; send the archive again with an empty %s", write.Err, wire.BaseHeader)

@@ -33,7 +33,8 @@ const (
 
 // tarSave is the state of StageTar.
 type tarSave struct {
-	lease access.TreeLease
+	stager *Stager
+	lease  access.TreeLease
 	// base is nil if the lease has none.
 	base  *tree.Reader
 	index *tarIndex
@@ -56,19 +57,21 @@ type fileBatch struct {
 }
 
 // stageFiles releases the memory of b.
-func (b *fileBatch) stageFiles(ctx context.Context, lease access.TreeLease) (err error) {
+func (s *tarSave) stageFiles(ctx context.Context, b *fileBatch) (err error) {
 	defer b.memory.Release()
 	if len(b.files) > 0 {
-		_, err = lease.Stage(ctx, &access.TreeStage{Files: b.files})
+		_, err = s.stager.runStep(ctx, s.lease, &access.TreeStage{Files: b.files})
 	}
 	return err
 }
 
 // StageTar makes lease hold the tree of the tar stream in body, and returns its root. It stores only the files that the
 // base lacks at their paths.
-func StageTar(ctx context.Context, lease access.TreeLease, body io.Reader, keepsTimes bool) (_ tree.Content, err error) {
+func (g *Stager) StageTar(
+	ctx context.Context, lease access.TreeLease, body io.Reader, keepsTimes bool,
+) (_ tree.Content, err error) {
 	defer lease.KeepAlive(ctx)()
-	s := &tarSave{lease: lease, index: newTarIndex(), indexMemory: admission.NewReservation(ctx)}
+	s := &tarSave{stager: g, lease: lease, index: newTarIndex(), indexMemory: admission.NewReservation(ctx)}
 	defer s.indexMemory.Release()
 	if base := lease.GetBase(); base != nil {
 		if s.base, err = base.NewReader(ctx); err != nil {
@@ -152,9 +155,9 @@ func (s *tarSave) receiveFile(ctx context.Context, entry *tree.Entry, body io.Re
 // flushBatch stages the batch, and reserves what the index has gained.
 func (s *tarSave) flushBatch(ctx context.Context) error {
 	if full := s.batch; full != nil && full.isConcurrent {
-		s.stagers.Go(func() error { return full.stageFiles(ctx, s.lease) })
+		s.stagers.Go(func() error { return s.stageFiles(ctx, full) })
 	} else if full != nil {
-		if err := full.stageFiles(ctx, s.lease); err != nil {
+		if err := s.stageFiles(ctx, full); err != nil {
 			return err
 		}
 	}
@@ -176,7 +179,7 @@ func (s *tarSave) stageNodes(ctx context.Context, keepsTimes bool) (tree.Content
 	}
 	nodes = slices.DeleteFunc(nodes, func(node *tree.Node) bool { return node != root && s.isInBase(ctx, node) })
 	for chunk := range slices.Chunk(nodes, maxStagedNodeCount) {
-		missing, err := s.lease.Stage(ctx, &access.TreeStage{Nodes: chunk})
+		missing, err := s.stager.runStep(ctx, s.lease, &access.TreeStage{Nodes: chunk})
 		if err == nil && len(missing.Nodes) > 0 {
 			err = &trees.MissingError{Missing: missing}
 		}

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
@@ -79,6 +81,14 @@ func TestOverloadedLeaderServesItsCapacityAndTheRestIsRefused(t *testing.T) {
 		leader.config.IsProcessorSaturated = func() bool { return handler.queuedCount.Load() > 2 }
 		c.network.Attach(core.NodeID(1).String(), handler)
 
+		var stream errgroup.Group
+		stream.Go(func() (err error) {
+			time.Sleep(duration / 4)
+			for index := 0; index < 30 && err == nil; index++ {
+				_, err = incrementCommand.Call(routing.WithWindowWait(c.Context()), c.router, c.newHeader("stream"), &codec.Empty{})
+			}
+			return err
+		})
 		servedCount := 0
 		c.offerLoad(serviceTime/2, duration, func(latency time.Duration, err error) {
 			if err == nil {
@@ -90,6 +100,7 @@ func TestOverloadedLeaderServesItsCapacityAndTheRestIsRefused(t *testing.T) {
 				require.Less(c, latency, 100*time.Millisecond)
 			}
 		})
+		require.NoError(c, stream.Wait(), "the steps of a stream wait for the window")
 		require.Greater(c, servedCount, int(duration/serviceTime)*9/10)
 		require.Equal(c, term, c.findLeader("a").GetStatus().Term)
 

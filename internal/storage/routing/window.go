@@ -40,6 +40,21 @@ func isExemptFromWindow(ctx context.Context, kind shard.Kind, calls []*Call) boo
 		slices.ContainsFunc(calls, func(call *Call) bool { return call.wasSent })
 }
 
+type windowWaitKey struct{}
+
+// WithWindowWait makes the requests of ctx wait for an overloaded leader for callTimeout. It is for a stream of many
+// steps that its client cannot resume: a refusal of any step would discard all others, so no stream would finish.
+func WithWindowWait(ctx context.Context) context.Context {
+	return context.WithValue(ctx, windowWaitKey{}, true)
+}
+
+func computeWindowTimeout(ctx context.Context, operationCount int) time.Duration {
+	if ctx.Value(windowWaitKey{}) != nil {
+		return callTimeout
+	}
+	return minWindowTimeout + time.Duration(operationCount)*windowTimeoutPerOperation
+}
+
 // window limits the requests that a router has in flight to one shard. The zero value has no limit. It is safe for
 // concurrent use.
 type window struct {
@@ -59,7 +74,7 @@ func (w *window) acquireSlot(ctx context.Context, operationCount int) bool {
 	var timeout <-chan time.Time
 	for released := w.tryAcquire(); released != nil; released = w.tryAcquire() {
 		if timeout == nil {
-			timeout = time.After(minWindowTimeout + time.Duration(operationCount)*windowTimeoutPerOperation)
+			timeout = time.After(computeWindowTimeout(ctx, operationCount))
 		}
 		select {
 		case <-released:
