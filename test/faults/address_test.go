@@ -60,8 +60,8 @@ func (h *harness) rotateAddresses() {
 	h.StartNodes()
 }
 
-// createStaleQuorum leaves all nodes down, and a majority of one shard's voters without its latest
-// writes: the lagging ones missed them, and one has an old disk. Only the current ones have them.
+// createStaleQuorum leaves all nodes down, and a majority of one shard's voters, or half of an even count, without its
+// latest writes: the lagging ones missed them, and one has an old disk. Only the current ones have them.
 func (h *harness) createStaleQuorum() (lagging, current []*testcluster.Node) {
 	voters := h.listVoters(shard.Namespace, busiestPath)
 	restored, minoritySize := voters[0], (len(voters)-1)/2

@@ -18,13 +18,14 @@ import (
 
 const reserveBytes = 16 << 20
 
-var restartWithEmptyDiskFault = fault{"kill all with one empty disk", func(h *harness) { h.eraseDisk(true) }}
-
-var diskFaults = []fault{
+var diskLossFaults = []fault{
 	{"old disk", func(h *harness) { h.restoreOldDisk(false) }},
 	{"empty disk", func(h *harness) { h.eraseDisk(false) }},
 	{"kill all with one old disk", func(h *harness) { h.restoreOldDisk(true) }},
-	restartWithEmptyDiskFault,
+	{"kill all with one empty disk", func(h *harness) { h.eraseDisk(true) }},
+}
+
+var diskFaults = slices.Concat(diskLossFaults, []fault{
 	{"bit rot", (*harness).corruptReplica},
 	{"disk full up to the reserve", (*harness).fillDisk},
 	{"disk full to the last byte", func(h *harness) {
@@ -33,7 +34,7 @@ var diskFaults = []fault{
 	{"failed fsync", func(h *harness) { h.breakDisk(faultinject.Settings{FailsSyncs: true}, syscall.EIO) }},
 	{"stalled fsync", (*harness).stallDisk},
 	{"disk full except for overwrites", (*harness).refuseFileGrowth},
-}
+})
 
 // waitForRepair follows each loss of data, because the fault model allows only one at a time.
 func (h *harness) waitForRepair() {

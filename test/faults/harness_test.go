@@ -232,10 +232,11 @@ func TestFiveVoters(t *testing.T) {
 	})
 }
 
-// TestThreeVoters needs an operator, because a restarted voter waits for the reports of both others.
+// TestThreeVoters repeats the faults that roll a voter back, because here two quorums can share only that voter, and a
+// restarted one waits for the reports of both others.
 func TestThreeVoters(t *testing.T) {
 	t.Parallel()
-	runGroups(t, 3, map[string][]fault{"disk": {restartWithEmptyDiskFault}})
+	runGroups(t, 3, map[string][]fault{"disk": diskLossFaults, "address": addressFaults, "twin": twinFaults})
 }
 
 func TestRollingRestartFailsNoOperation(t *testing.T) {
