@@ -159,6 +159,19 @@ func TestCodedReadDecodesAroundASlowMember(t *testing.T) {
 	})
 }
 
+// A read loads the table in pages of 256 rows. A wrong row would make it read the block's cells again.
+func TestCodedReadCrossesPagesOfItsTable(t *testing.T) {
+	for _, version := range []core.ClusterVersion{core.Version4, core.Version5} {
+		runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
+			c.setVersion(version)
+			content := c.encodeContent(c.saveData(c.generateData(513*testBlockSize)), testScheme)
+			c.countSentBytes()
+			require.NoError(t, c.nodes[0].verifyRead(content))
+			require.Less(t, c.countSentBytes(), content.Encoding.StoredSize*21/20, "version %d", version)
+		})
+	}
+}
+
 func TestCodedReadReusesItsStreams(t *testing.T) {
 	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
 		content := c.encodeContent(c.saveData(c.generateData(160*testBlockSize)), testScheme)

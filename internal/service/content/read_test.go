@@ -2,6 +2,7 @@ package content
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"testing"
@@ -118,10 +119,14 @@ func TestHotFileLargerThanCacheUsesOnlyAWindow(t *testing.T) {
 }
 
 func TestPullStormSpreadsOverPeers(t *testing.T) {
-	t.Run("replicas", func(t *testing.T) { runPullStorms(t, core.Version5, false, time.Microsecond, time.Minute) })
-	t.Run("fragments", func(t *testing.T) { runPullStorms(t, core.Version5, true, time.Microsecond, time.Minute) })
-	t.Run("replicas at version 4", func(t *testing.T) { runPullStorms(t, core.Version4, false, time.Second) })
-	t.Run("fragments at version 4", func(t *testing.T) { runPullStorms(t, core.Version4, true, time.Second) })
+	for _, version := range []core.ClusterVersion{core.Version4, core.Version5} {
+		t.Run(fmt.Sprintf("replicas at version %d", version), func(t *testing.T) {
+			runPullStorms(t, version, false, time.Microsecond, time.Second, time.Minute)
+		})
+		t.Run(fmt.Sprintf("fragments at version %d", version), func(t *testing.T) {
+			runPullStorms(t, version, true, time.Microsecond, time.Second, time.Minute)
+		})
+	}
 }
 
 func runPullStorms(t *testing.T, version core.ClusterVersion, isCoded bool, windows ...time.Duration) {
