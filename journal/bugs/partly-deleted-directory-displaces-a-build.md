@@ -20,4 +20,4 @@ build 3 was created after it.
 its preview shows. Giving no creation to any directory that is older than the rule would be safe, but a new rule would then clean up nothing.
 
 **Tests.** `TestPartlyDeletedDirectoryDisplacesNoLaterOne`, which now sets its rule before the delete; `TestDirectoryKeepsItsCreationUntilItIsEmpty`; and the
-simulation's mutation `delete-makes-a-directory-new`.
+simulation's mutation `delete-makes-a-directory-new`. `TestDirectoryPartlyDeletedBeforeItsRuleDisplacesNoLaterOne` keeps the original order, and is expected to fail.

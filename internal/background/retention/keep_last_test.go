@@ -1,6 +1,7 @@
 package retention_test
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -219,4 +221,20 @@ func TestPartlyDeletedDirectoryDisplacesNoLaterOne(t *testing.T) {
 		require.Zero(t, countPaths(t, member, "ci/2/"), "a directory that is saved again counts as new")
 		require.Equal(t, 2, countPaths(t, member, "ci/"))
 	})
+}
+
+// A delete records the creation of its directory only under a rule with KeepLastCount.
+func TestDirectoryPartlyDeletedBeforeItsRuleDisplacesNoLaterOne(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		member := nodetest.Start(t, 3).Nodes[1]
+		saveInOrder(t, member, "ci/1/bin/a", "ci/2/bin/a", "ci/3/bin/a", "ci/1/report")
+		require.NoError(t, member.Volume.Delete(t.Context(), volume.DeleteRequest{Path: "ci/1/bin/a"}))
+		setRule(t, member, core.Policy{Prefix: "ci/", MaxAge: 30 * time.Second, KeepLastCount: 2})
+		time.Sleep(time.Minute)
+		if countPaths(t, member, "ci/2/") == 0 {
+			violation = errors.New("retention deleted build 2")
+		}
+	})
+	knownbug.Expect(t, violation)
 }
