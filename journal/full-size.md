@@ -241,4 +241,4 @@ were handovers. So the capacity is below that goal, and refusals do not yet prev
 
 Timeouts of the watermark were still logged, about 150 in a minute.
 
-The phases with large files and with 1,000 nodes ran too, but their reports exceeded the limit of one transfer, and we gave the machines back before we noticed. Only 2 of 100 remain, so they are not used here.
+The phases with large files and with 1,000 nodes ran too, but we released the machines before we noticed that only 2 of their 100 reports had been copied. They are not used here.

@@ -89,7 +89,7 @@ type uploadCommand struct {
 	Size int64
 	// IsNew means that the upload is expected to be sealed.
 	IsNew bool
-	// Digest is the SHA-256 of a fragment's own bytes.
+	// Digest is the result of a blob.FragmentHasher for a fragment's own bytes.
 	Digest core.Fingerprint
 	// IsFinal is that of blob.StoredBlock.
 	IsFinal bool
