@@ -23,3 +23,28 @@ Where the evidence names no run, the verdict rests on reading the code. Changes 
 | Expected failures that became normal tests | As strict, except the next two | Each requires the absence of its old violation. The test of a failed save's blob failed 5 of 5 runs without its fix. |
 | `TestIndexRestoreThatCannotRollBackIsNoRefusal` | Intended | The child stays stored, but the result is no longer a refusal, which promises that nothing changed. |
 | `TestRefusalIsFinalUnlessItsCodeSaysOtherwise` | **The promise became weaker** | It requires what was the violation: the repeat of a refused save succeeds. The refusal now has the code `no_space_unrecorded`. |
+
+## With six voters, coded uploads, stripes and trees
+
+A model that had written none of these changes read them, up to the commit "Let concurrent tar saves survive an overload". It ran no simulation.
+
+| What changed | Verdict | Evidence |
+|---|---|---|
+| `TestFaults` has four voters instead of three | **Weaker, partly restored** | Two quorums of four share two voters, so one old disk or twin makes no stale quorum. Under load, three voters kept only the empty disk. `TestThreeVoters` now has the old disks, the addresses and the twins too. The other faults, and the soak, no longer run with three. |
+| `TestFiveVoters` has five hosts instead of six | As strict for the handshake | Its stale set is still a quorum. It has no host without a replica. |
+| "Dead host under a pausing control leader" was deleted | As strict | Its subject was a successor in each pause. With five voters, a dead one and a paused one leave the quorum for that. `TestSilenceAccumulatesAcrossControlLeaders` keeps the dead host that is no voter. |
+| `TestPartlyDeletedDirectoryDisplacesNoLaterOne` sets its rule before the deletes | **Weaker, restored** | The original order still deletes build 2, as the manual now says. It is again an expected failure, `TestDirectoryPartlyDeletedBeforeItsRuleDisplacesNoLaterOne`. The new order is checked more strictly than the old. |
+| `erasure_test.go` lost the boundary of a page of the table | **Weaker, restored** | Pages moved to the download, whose tests had at most 160 blocks, for pages of 256. `TestCodedReadCrossesPagesOfItsTable` fails if the later pages are wrong. |
+| `TestPullStormSpreadsOverPeers` lost the windows of 1 µs and 1 min at version 4 | **Weaker, restored** | Both versions pass all three windows, with at most 3.5 copies for a limit of 10. |
+| The simulation's check of listed blobs skips placeholders | As strict | No blob ever has such an ID. A probe counts one as missing, and the durability of a save is judged by the disks. No check requires that a placeholder is listed only after a failed seal. |
+| The simulation skips the sums of the refs in seeds with a forced recovery | A gap in a new check | Those seeds had no trees before, and only seeds with trees have the check. It also skips their rounds before the recovery, and so does the check of marks. |
+| `hasLostRef` skips trashed trees; the retention client deletes files | As strict for files | A deleted file counts for its directory only while the directory has not been empty. A trashed tree is checked by its restore instead. |
+| Mutations | None that existed before was removed | `tree-proof-of-node-accepted` was removed and returned. Three of encodings now also disable the new checks that would hide them. Eleven of trees have [not run on the present coordinator](tree-plan.md#mutations). |
+| New mutations that no seed caught, and that were dropped | **One has no replacement in the simulation** | That is [a link after a refused encoding](inline-coding.md). The journal names package tests for the replacement of voters by promotion, and for three of trees. |
+| `model/check-handshake` | Stricter | The old mutations still run for three and five voters. |
+| Six package tests have one more node, and two have uneven zones | As strict | They keep a node without a replica, or three voters, and their assertions. The limit of `TestConcurrentReadsAndDeletesShareTheirCalls` is not checked for four voters. |
+| `TestWorkOf*`, and the counts in the balancer's tests | Intended | The limits follow the fourth voter: a read may take 4.7 frames instead of 3.2, before the tolerance. `TestPlanAction` now covers version 4, and `TestPlanActionWithEvenVoters` version 5. |
+| `DefersCoding`, or smaller content, in the tests of conversions | As strict | Without it, they would convert nothing. `TestFailedConversionOfDeletedContentIsForgotten` has 3 blocks instead of 8. |
+| `TestReadMarksCorruptFragment`, `corruptFiles`, `TestDeferredAppendLeavesWithAnAppendOfAnotherShard`, `TestRetryAfterIsHonoredAndDoubles` | Stricter | Each keeps its old assertion, and has more cases. |
+| `TestHotFileLargerThanCacheUsesOnlyAWindow`, `TestCodedRangeReadsOnlyItsFragments`, the split rate and the codes of hard disks | Intended | The first two keep their assertions for the new paths. The others assert the new values exactly. |
+| The registry's tests moved; the front ends' tests use a gate; `TestTrees` is `TestRecursiveTransfers` | As strict | No assertion changed. |
