@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxPendingFrames is the number of frames that one read decodes in parallel.
-	maxPendingFrames = 4
+	maxPendingFrames = 8
 	// frameBufferSize also holds the headers of a frame that does not compress its block.
 	frameBufferSize = blockSize + 4<<10
 	// decoderSlack is the spare capacity of the output with which the decoder uses wide copies.

@@ -55,7 +55,22 @@ The goal for one read is 1,650 MB/s, on a machine that hashes 1,790. On a quiet 
 | Queues 12 blocks for the hash instead of 3 | 1,326 to 1,390 |
 | Both | 1,210 to 1,314 |
 
-SHA-256 is serial only for a reader that does not know its intermediate states, and every blob stores them. With the encoding `dedupvol-blocks`, each block arrives with the state at its start. The client hashes four blocks at a
+SHA-256 is serial only for a reader that does not know its intermediate states, and every blob stores them. With the encoding `dedupvol-blocks`, each block arrives with the state at its start. The client hashes eight blocks at a
 time, and returns one only if the bytes before it have led to that state. A wrong state therefore costs a resumption, and proves nothing. The same workers decompress, and the copy into the hash's queue is gone.
 
 `BenchmarkLongRead` in `client` reads from a server that only copies memory. On 4 cores of a busy machine, three runs had 1,198, 1,212 and 1,470 MB/s before, and **1,966, 1,590 and 2,070** with blocks.
+
+Reads through 12 nodes on a quiet 32-core VM, with the data in memory, in MB/s of three alternating runs. The first two columns are from one VM. The last two are from another, on which the same client was slower. The
+server of "Before" also lacks the relays and the coded uploads. The compressible file is cut from executables.
+
+| `bench stream-read` | Before | Four blocks at a time | The same | **Eight** |
+|---|---|---|---|---|
+| 1,500 MB | 1,304; 1,428; 1,421 | 1,685; 1,586; 1,702 | 1,403; 1,508; 1,563 | 1,587; 1,479; 1,479 |
+| 900 MB, compressible | 1,044; 1,225; 1,260 | 1,110; 1,104; 1,123 | 1,015; 1,045; 1,088 | **1,613; 1,559; 1,446** |
+| 137 MB | 1,078; 1,327; 1,293 | 1,288; 1,351; 1,389 | 920; 1,175; 1,098 | 1,171; 1,160; 1,179 |
+| 23 MB | 750; 623; 596 | 749; 878; 714 | 357; 447; 525 | 710; 436; 321 |
+| S3, 1,500 MB | 1,676; 1,864; 1,922 | 2,000; 1,703; 1,952 | | |
+| S3, 900 MB, compressible | 1,693; 1,707; 1,732 | 2,052; 2,151; 2,112 | | |
+| `curl` from the registry, 734 MB | 1,529; 1,687; 1,679 | 2,035; 1,869; 1,850 | | |
+
+Four workers made the compressible read slower than before, because each now hashes too. The goal was reached in two of the nine runs with blocks. What remains is the one connection: without any hash, a client gets about 1,900 MB/s.
