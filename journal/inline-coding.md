@@ -31,7 +31,7 @@ acknowledgement, copies of the disks must yield the content without any two mach
 with blocks of 256 bytes, every body is small enough to take a claim. The saves now bypass the claim, as a registry push does.
 
 A mutation that links after a refusal survived 30 seeds, and was dropped. It is harmless unless the winner's fragments are lost within
-the race.
+the race. `TestRefusedCodedUploadDoesNotRelyOnTheListedEncoding` forces that order, and catches it.
 
 ## Against conversion afterwards
 

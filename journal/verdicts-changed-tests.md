@@ -40,7 +40,7 @@ A model that had written none of these changes read them, up to the commit "Let 
 | The simulation skips the sums of the refs in seeds with a forced recovery | A gap in a new check | Those seeds had no trees before, and only seeds with trees have the check. It also skips their rounds before the recovery, and so does the check of marks. |
 | `hasLostRef` skips trashed trees; the retention client deletes files | As strict for files | A deleted file counts for its directory only while the directory has not been empty. A trashed tree is checked by its restore instead. |
 | Mutations | None that existed before was removed | `tree-proof-of-node-accepted` was removed and returned. Three of encodings now also disable the new checks that would hide them. Eleven of trees have [not run on the present coordinator](tree-plan.md#mutations). |
-| New mutations that no seed caught, and that were dropped | **One has no replacement in the simulation** | That is [a link after a refused encoding](inline-coding.md). The journal names package tests for the replacement of voters by promotion, and for three of trees. |
+| New mutations that no seed caught, and that were dropped | **One had no replacement, restored** | [A link after a refused encoding](inline-coding.md) also passed the coordinator's tests of coded uploads. `TestRefusedCodedUploadDoesNotRelyOnTheListedEncoding` fails 5 of 5 runs with it. The journal names package tests for the replacement of voters by promotion, and for three of trees. |
 | `model/check-handshake` | Stricter | The old mutations still run for three and five voters. |
 | Six package tests have one more node, and two have uneven zones | As strict | They keep a node without a replica, or three voters, and their assertions. The limit of `TestConcurrentReadsAndDeletesShareTheirCalls` is not checked for four voters. |
 | `TestWorkOf*`, and the counts in the balancer's tests | Intended | The limits follow the fourth voter: a read may take 4.7 frames instead of 3.2, before the tolerance. `TestPlanAction` now covers version 4, and `TestPlanActionWithEvenVoters` version 5. |

@@ -23,6 +23,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -235,6 +236,36 @@ func TestConcurrentCodedUploadsKeepOneEncoding(t *testing.T) {
 			c.requireContent(0, core.Path(fmt.Sprint(position)), data)
 		}
 	}, delayBlobSyncs(func(*node.Config) time.Duration { return 50 * time.Millisecond }))
+}
+
+// The second save lists its fragments while the first seals its own, and then loses them.
+func TestRefusedCodedUploadDoesNotRelyOnTheListedEncoding(t *testing.T) {
+	var syncDelay atomic.Int64
+	runCodingCluster(t, func(c testCluster) {
+		data := generateData(24 * codedBlockSize)
+		saveWithoutClaim := func(position int, path core.Path) error {
+			request := newPut(path, data)
+			request.HeldClaims = map[core.Fingerprint]string{sha256.Sum256(data): string(path)}
+			_, err := c.getVolume(position).Put(c.Context(), request)
+			return err
+		}
+		syncDelay.Store(int64(time.Second))
+		firstErr := make(chan error, 1)
+		go func() { firstErr <- saveWithoutClaim(0, "first") }()
+		time.Sleep(100 * time.Millisecond)
+		syncDelay.Store(0)
+		require.NoError(c, saveWithoutClaim(1, "second"))
+		require.Empty(c, firstErr)
+		for _, member := range c.Nodes {
+			for _, location := range c.lookUpEntry(data).Encoding.Fragments {
+				if location.Node == member.ID() {
+					require.NoError(c, member.Blobs.Delete([]blob.Key{{Fingerprint: sha256.Sum256(data), ID: location.Blob}}))
+				}
+			}
+		}
+		require.NoError(c, <-firstErr)
+		c.requireContent(2, "first", data)
+	}, delayBlobSyncs(func(*node.Config) time.Duration { return time.Duration(syncDelay.Load()) }))
 }
 
 func TestCodedUploadReplacesACorruptEncoding(t *testing.T) {
