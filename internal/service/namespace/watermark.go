@@ -125,14 +125,13 @@ func (c *watermarkCollector) runRounds(ctx context.Context, leader *multiraft.Le
 			}
 			continue
 		}
-		c.raiseShards(ctx, leader, target)
+		c.raiseShards(ctx, leader.Router(), target)
 	}
 }
 
 // raiseShards returns once the watermark has reached target. Each round calls only the shards that are
 // still below it, so one unavailable shard causes no load on the others.
-func (c *watermarkCollector) raiseShards(ctx context.Context, leader *multiraft.Leader, target core.Epoch) {
-	router := leader.Router()
+func (c *watermarkCollector) raiseShards(ctx context.Context, router *routing.Router, target core.Epoch) {
 	lagging := keyRange{end: maxKey}.splitByShards(router.Map().List(shard.Namespace))
 	for len(lagging) > 0 && ctx.Err() == nil {
 		reports, errs := rangeOperation[codec.Empty, watermarkReport]{
@@ -149,7 +148,7 @@ func (c *watermarkCollector) raiseShards(ctx context.Context, leader *multiraft.
 			}
 		}
 		c.raiseTo(0, round.watermark)
-		raiseFloors(ctx, leader, round.raises)
+		raiseFloors(ctx, router, round.raises)
 		if lagging = round.lagging; len(lagging) > 0 && len(round.raises) == 0 {
 			coverage.Mark("watermark waited for a shard")
 			core.Sleep(ctx, collectionRetryInterval)
@@ -159,13 +158,13 @@ func (c *watermarkCollector) raiseShards(ctx context.Context, leader *multiraft.
 
 // raiseFloors gives each batch another part of the gathering delay. A busy shard then needs no log entry of its own,
 // and those of the others do not coincide on all hosts. No batch waits for a slow shard of another.
-func raiseFloors(ctx context.Context, leader *multiraft.Leader, raises []raiseCall) {
+func raiseFloors(ctx context.Context, router *routing.Router, raises []raiseCall) {
 	const spreadShardCount = 1024 // This many shards use the whole delay.
 	var batches sync.WaitGroup
 	for index, batch := range slices.Collect(slices.Chunk(raises, raiseBatchSize)) {
-		maxDelay := leader.GetGatheringDelay() * time.Duration(index*raiseBatchSize) /
+		maxDelay := router.GetGatheringDelay() * time.Duration(index*raiseBatchSize) /
 			time.Duration(max(len(raises), spreadShardCount))
-		batches.Go(func() { raiseFloorCommand.CallBatch(routing.WithMaxDelay(ctx, maxDelay), leader.Router(), batch) })
+		batches.Go(func() { raiseFloorCommand.CallBatch(routing.WithMaxDelay(ctx, maxDelay), router, batch) })
 	}
 	batches.Wait()
 }

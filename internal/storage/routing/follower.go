@@ -22,7 +22,7 @@ func (r *Router) ExecuteOnFollowers(ctx context.Context, kind shard.Kind, calls 
 	}
 	failCalls(kind, calls, errNoFollower)
 	delete(callsByRoute, nil)
-	batching.ProcessAll(slices.Collect(maps.Keys(callsByRoute)), maxParallelShards, func(target *route) {
+	batching.ProcessAll(slices.Collect(maps.Keys(callsByRoute)), ComputeParallelism(len(callsByRoute)), func(target *route) {
 		for part := range batching.SplitBySize(callsByRoute[target], MaxRequestBytes, (*Call).getSize) {
 			r.askFollower(ctx, target, part)
 		}

@@ -23,8 +23,9 @@ const (
 	// AttemptTimeout bounds one attempt.
 	AttemptTimeout = 4 * time.Second
 	// minBackoffDelay bounds the delay between attempts until computeBackoffDelay exceeds it.
-	minBackoffDelay   = 50 * time.Millisecond
-	maxParallelShards = 32
+	minBackoffDelay = 50 * time.Millisecond
+	// A call to many shards has at least minParallelShards requests in flight, and enough to end in maxRoundTripCount.
+	minParallelShards, maxRoundTripCount = 32, 8
 	// MaxRequestBytes bounds the keys and payloads of a request with several operations. It keeps a request within
 	// rpc.MaxFrameSize, and a log entry small enough for a merge.
 	MaxRequestBytes = 256 << 10
@@ -142,6 +143,12 @@ func (r *Router) fitsOneRequest(kind shard.Kind, target *route, calls []*Call) b
 	return true
 }
 
+// ComputeParallelism returns the number of concurrent requests for an operation on shardCount shards. It grows with
+// shardCount, so that the duration of the operation does not.
+func ComputeParallelism(shardCount int) int {
+	return max(minParallelShards, (shardCount+maxRoundTripCount-1)/maxRoundTripCount)
+}
+
 // executeByShard sends the requests for one shard in turn, so that the calls for one key keep their order.
 func (r *Router) executeByShard(ctx context.Context, deadline time.Time, kind shard.Kind, calls []*Call) {
 	callsByRoute := map[*route][]*Call{}
@@ -151,7 +158,7 @@ func (r *Router) executeByShard(ctx context.Context, deadline time.Time, kind sh
 	}
 	var group errgroup.Group
 	if GetMaxDelay(ctx) == 0 { // Otherwise each request may last that long without being work.
-		group.SetLimit(maxParallelShards)
+		group.SetLimit(ComputeParallelism(len(callsByRoute)))
 	}
 	for _, shardCalls := range callsByRoute {
 		group.Go(func() error {
