@@ -10,6 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
@@ -130,8 +131,11 @@ func (s *Service) watchBlobs(ctx context.Context) {
 			s.placement.hasPendingFindings.Store(false)
 		} else if isNewEpoch {
 			err := s.resolvePendingBlobs(ctx, dueEpoch)
-			s.logFailure(ctx, "resolve pending blobs", err)
 			s.resolution.setFailing(err != nil)
+			// The collector keeps the target, and the next pass finds the result. Only a lasting lag is a failure.
+			if !isOnlyLagging(err) || s.resolution.hasExceeded(cleanupTimeout) {
+				s.logFailure(ctx, "resolve pending blobs", err)
+			}
 			if s.placement.pendingFindingCount.Swap(0) == 0 && err == nil {
 				s.placement.hasPendingFindings.Store(false)
 			}
@@ -139,6 +143,14 @@ func (s *Service) watchBlobs(ctx context.Context) {
 		s.erasure.setFailing(usage.GarbageBytes >= max(garbageBytes, 1))
 		resolvedEpoch, reportedCount, garbageBytes = dueEpoch, usage.CorruptCount, usage.GarbageBytes
 	}
+}
+
+// isOnlyLagging reports whether all errors that errors.Join has combined in err are watermark.ErrLagging.
+func isOnlyLagging(err error) bool {
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
+		return !slices.ContainsFunc(joined.Unwrap(), func(part error) bool { return !isOnlyLagging(part) })
+	}
+	return errors.Is(err, watermark.ErrLagging)
 }
 
 // resolvePendingBlobs continues past an unavailable shard, so that it does not hold up the others.

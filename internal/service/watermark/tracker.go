@@ -5,7 +5,9 @@ package watermark
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -18,6 +20,10 @@ import (
 // MaxLag bounds Tracker's lag, so that an orphaned blob does not wait for a long reclaim delay.
 const MaxLag = 12
 
+// ErrLagging means that a wait has timed out after the collector had answered with a watermark below the target.
+var ErrLagging = fmt.Errorf(
+	"%w: a namespace shard is late, or has acquisitions that the index has not received", core.ErrUnavailable)
+
 // Tracker is one node's view of the watermark. It is safe for concurrent use.
 //
 // Raising the watermark costs a log write on every namespace shard, and fences the saves with an older
@@ -29,6 +35,12 @@ type Tracker struct {
 	shards    *routing.Map
 	// Reset replaces known, so that no earlier call can raise it.
 	known atomic.Pointer[knownWatermark]
+	// answerCount counts the answers of the collector.
+	answerCount atomic.Uint64
+
+	mu sync.Mutex
+	// queryDone is closed when the query in flight ends. It is nil while there is none.
+	queryDone chan struct{}
 }
 
 // knownWatermark is a value that the watermark has had, by the first namespace shard of generation or a later one.
@@ -81,15 +93,56 @@ func (t *Tracker) IsAbove(epoch core.Epoch) bool { return core.Epoch(t.getKnown(
 // WaitUntilAbove raises the watermark, and returns nil once it is above epoch. It waits for as long as
 // a namespace shard, or an index shard for which one has an acquisition, is unavailable.
 func (t *Tracker) WaitUntilAbove(ctx context.Context, epoch core.Epoch) error {
+	initialAnswerCount := t.answerCount.Load()
 	for known := t.getKnown(); core.Epoch(known.Load()) <= epoch; known = t.getKnown() {
-		watermark, err := t.namespace.RaiseWatermark(ctx, max(epoch+1, t.GetDueEpoch()))
-		if err != nil {
-			return fmt.Errorf("raise the watermark above epoch %d: %w", epoch, err)
+		err := t.shareQuery(ctx, known, max(epoch+1, t.GetDueEpoch()))
+		if err == nil {
+			continue
 		}
-		// A lower value may win a race here, which only repeats a query.
-		known.Store(max(uint64(watermark), known.Load()))
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) && t.answerCount.Load() > initialAnswerCount {
+			err = fmt.Errorf("%w (it is at epoch %d)", ErrLagging, known.Load())
+		}
+		return fmt.Errorf("raise the watermark above epoch %d: %w", epoch, err)
 	}
 	return nil
+}
+
+// shareQuery asks the collector for target and raises known, or waits for the end of another caller's query. The
+// collector's load therefore follows the number of nodes, and not that of the index shards.
+func (t *Tracker) shareQuery(ctx context.Context, known *knownWatermark, target core.Epoch) error {
+	done, isOwner := t.joinQuery()
+	if !isOwner {
+		select {
+		case <-done:
+			return nil
+		case <-ctx.Done():
+			return fmt.Errorf("%w: the namespace shard did not answer: %s", core.ErrUnavailable, ctx.Err().Error())
+		}
+	}
+	defer t.finishQuery()
+	watermark, err := t.namespace.RaiseWatermark(ctx, target)
+	if err == nil {
+		t.answerCount.Add(1)
+		known.Store(max(uint64(watermark), known.Load()))
+	}
+	return err
+}
+
+// joinQuery returns queryDone. If isOwner, the caller must send the query and call finishQuery.
+func (t *Tracker) joinQuery() (done <-chan struct{}, isOwner bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if isOwner = t.queryDone == nil; isOwner {
+		t.queryDone = make(chan struct{})
+	}
+	return t.queryDone, isOwner
+}
+
+func (t *Tracker) finishQuery() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	close(t.queryDone)
+	t.queryDone = nil
 }
 
 // RaiseToDueEpoch returns a value that the watermark has reached: GetDueEpoch, unless that fails.
