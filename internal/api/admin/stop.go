@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -17,8 +16,7 @@ import (
 const (
 	maxUnreadableExamples = 10
 	// acquisitionTimeout bounds the wait for the index to receive the refs of earlier saves.
-	acquisitionTimeout      = 10 * time.Second
-	acquisitionPollInterval = 50 * time.Millisecond
+	acquisitionTimeout = 10 * time.Second
 )
 
 // checkStop answers whether all shards and content stay available without the nodes in the query parameter "node".
@@ -63,8 +61,9 @@ func (h *Handler) checkStop(r *http.Request) (any, error) {
 	if len(check.UnavailableShards) > 0 {
 		return check, nil
 	}
-	if err := h.waitForAcquisitions(r.Context()); err != nil {
-		return nil, err
+	// Until the index has the refs of all earlier links, it may lack their entries, or count them as released.
+	if err := namespace.Acquisitions.WaitForDelivery(r.Context(), h.config.Router, acquisitionTimeout); err != nil {
+		return nil, fmt.Errorf("wait for the index to receive the refs of earlier saves: %w", err)
 	}
 	effect, err := index.NewClient(h.config.Router).EvaluateOutage(r.Context(), outage)
 	if err != nil {
@@ -75,31 +74,6 @@ func (h *Handler) checkStop(r *http.Request) (any, error) {
 	}
 	check.IsOK, check.ReadEntryCount = len(effect.Unreadable) == 0, effect.ReadEntryCount
 	return check, nil
-}
-
-// waitForAcquisitions returns once the index has the refs of all links that existed at the call. Until then it may
-// lack their entries, or count them as released.
-func (h *Handler) waitForAcquisitions(ctx context.Context) error {
-	var awaited map[core.RefID]bool // nil before the first scan
-	for deadline := time.Now().Add(acquisitionTimeout); ; {
-		queued := map[core.RefID]bool{}
-		for records, err := range namespace.Acquisitions.ScanShards(ctx, h.config.Router) {
-			if err != nil {
-				return err
-			}
-			for _, record := range records {
-				if awaited == nil || awaited[record.ID] {
-					queued[record.ID] = true
-				}
-			}
-		}
-		if awaited = queued; len(awaited) == 0 {
-			return nil
-		}
-		if time.Now().After(deadline) || !core.Sleep(ctx, acquisitionPollInterval) {
-			return fmt.Errorf("%w: the index has not received the refs of %d saves", core.ErrUnavailable, len(awaited))
-		}
-	}
 }
 
 // describeImpairment returns a schema.ImpairedHost.State, or "" for a healthy or removed node.
