@@ -2,9 +2,12 @@ package index
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
@@ -18,12 +21,18 @@ import (
 
 //go:generate go tool msgp -file inventory.go -o inventory_gen.go -io=false -tests=false -unexported
 //msgp:vartuple sumsRequest sumsResponse bucketSum bucketsRequest bucketsResponse
-//msgp:ignore Inventory Catalog
+//msgp:ignore Inventory Catalog rangeComparison
 
 // These limit one bucketsQuery.
 const (
 	maxRequestedBuckets = 1 << 10
 	maxListedRows       = 16 << 10
+)
+
+const (
+	// shardsPerRange is the number of shards whose sums an Inventory requests in turn.
+	shardsPerRange    = 128
+	sumsRetryInterval = 2 * time.Second
 )
 
 var (
@@ -100,26 +109,62 @@ func findEndBucket(end shard.Key) blob.Bucket {
 	return blob.FindBucket(DecodeKey(end))
 }
 
-// findDifferingBuckets reads the local sums right after those of each shard, so that few blobs change in between.
+// findDifferingBuckets compares ranges of shardsPerRange shards in parallel. A scrub reads rows, and has one range.
 // The sum of a bucket that spans shards is that of its parts. A merge can repeat sums, which only adds differences.
 func (v *Inventory) findDifferingBuckets(ctx context.Context) ([]blob.Bucket, error) {
-	differences, request := blob.KeySums{}, &sumsRequest{Node: v.Node, IsScrub: v.IsScrub}
-	for start := shard.Key(""); ; core.Sleep(ctx, v.Pause) {
+	comparisons := []*rangeComparison{{differences: blob.KeySums{}}}
+	if !v.IsScrub {
+		comparisons = nil
+		for shards := range slices.Chunk(v.Router.Map().ListRanges(shard.Index), shardsPerRange) {
+			keys := shard.Descriptor{Start: shards[0].Start, End: shards[len(shards)-1].End}
+			comparisons = append(comparisons, &rangeComparison{keys: keys, differences: blob.KeySums{}})
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, comparison := range comparisons {
+		group.Go(func() error { return v.compareSums(ctx, comparison) })
+	}
+	err, differences := group.Wait(), blob.KeySums{}
+	for _, comparison := range comparisons {
+		v.RowCount += comparison.rowCount
+		differences.AddSums(comparison.differences, 1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return slices.Sorted(maps.Keys(differences)), nil
+}
+
+// rangeComparison holds the listed sums minus the local ones for keys, and the number of rows read for them.
+type rangeComparison struct {
+	keys        shard.Descriptor
+	differences blob.KeySums
+	rowCount    int64
+}
+
+// compareSums reads the local sums right after those of each shard, so that few blobs change in between. It waits for
+// an unavailable shard until ctx ends, so that the other shards are not called again.
+func (v *Inventory) compareSums(ctx context.Context, comparison *rangeComparison) error {
+	request := &sumsRequest{Node: v.Node, IsScrub: v.IsScrub}
+	for start := comparison.keys.Start; ; core.Sleep(ctx, v.Pause) {
 		listed, err := sumsQuery.Call(ctx, v.Router, fsm.Header{Key: start}, request)
+		if errors.Is(err, core.ErrUnavailable) && core.Sleep(ctx, sumsRetryInterval) {
+			continue
+		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 		local, err := v.Catalog.SumKeys(blob.FindBucket(DecodeKey(start)), findEndBucket(listed.End))
 		if err != nil {
-			return nil, err
+			return err
 		}
-		v.RowCount += listed.RowCount
-		differences.AddSums(local, -1)
+		comparison.rowCount += listed.RowCount
+		comparison.differences.AddSums(local, -1)
 		for _, sum := range listed.Sums {
-			differences.AddSum(blob.Bucket(sum.Bucket), sum.Sum)
+			comparison.differences.AddSum(blob.Bucket(sum.Bucket), sum.Sum)
 		}
-		if start = listed.End; start == "" {
-			return slices.Sorted(maps.Keys(differences)), nil
+		if start = listed.End; start == "" || !comparison.keys.Contains(start) {
+			return nil
 		}
 	}
 }
