@@ -73,9 +73,10 @@ func deliverToIndex[Item interface{ GetKey() shard.Key }](
 
 // runDeletions is the Task that delivers index.Deletions.
 func (s *Service) runDeletions(ctx context.Context, leader *multiraft.Leader) {
-	multiraft.NewOutboxTask(index.Deletions, func(ctx context.Context, rows []fsm.Record[core.NodeID]) []bool {
+	isAbsent := func(node core.NodeID) bool { return !s.isAlive(node) && !s.isRemoved(node) }
+	multiraft.NewNodeOutboxTask(index.Deletions, func(ctx context.Context, rows []fsm.Record[core.NodeID]) []bool {
 		return s.deliverDeletions(ctx, rows, leader.GetStatus().Descriptor.Generation)
-	})(ctx, leader)
+	}, isAbsent)(ctx, leader)
 }
 
 // deliverDeletions performs the index's outbox rows, by blob ID (safety rule 6). The rows for a node

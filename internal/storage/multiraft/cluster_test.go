@@ -73,6 +73,7 @@ func newCounterMachine(deliver Delivery[core.RefID]) HostedMachine {
 		return codec.Empty{}, nil
 	})
 	enqueueCommand.WaitForOutbox(machine)
+	enqueueNodeCommand.Handle(machine, applyEnqueueNode)
 	versionCommand.Handle(machine, applyVersion)
 	timeCommand.Handle(machine, applyTime)
 	ageStartCommand.Handle(machine, applyAgeStart)

@@ -2,9 +2,12 @@ package multiraft
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
@@ -15,6 +18,37 @@ type Delivery[Payload any] func(ctx context.Context, rows []fsm.Record[Payload])
 
 // NewOutboxTask returns the Task that passes the rows of outbox to deliver, and removes those that are done.
 func NewOutboxTask[Payload any](outbox fsm.Outbox[Payload], deliver Delivery[Payload]) Task {
+	return newOutboxTask(outbox, deliver, func(*Queue[fsm.Record[Payload]]) {})
+}
+
+// NewNodeOutboxTask is NewOutboxTask for rows that name their receiver. While isAbsent holds for all receivers, it
+// reads the rows again only after a write to the outbox. The outbox must have no IsReady.
+func NewNodeOutboxTask(
+	outbox fsm.Outbox[core.NodeID], deliver Delivery[core.NodeID], isAbsent func(core.NodeID) bool,
+) Task {
+	return newOutboxTask(outbox, deliver, func(queue *Queue[fsm.Record[core.NodeID]]) {
+		receivers, lastReceivers := map[core.NodeID]bool{}, []core.NodeID(nil)
+		decode, finishPass := queue.Decode, queue.FinishPass
+		queue.Decode = func(reader *fsm.Reader, row fsm.Row, value []byte) fsm.Record[core.NodeID] {
+			record := decode(reader, row, value)
+			receivers[record.Value] = true
+			return record
+		}
+		queue.FinishPass = func() {
+			finishPass()
+			lastReceivers = slices.Collect(maps.Keys(receivers))
+			clear(receivers)
+		}
+		queue.IsBlocked = func() bool {
+			return !slices.ContainsFunc(lastReceivers, func(node core.NodeID) bool { return !isAbsent(node) })
+		}
+	})
+}
+
+// newOutboxTask calls configure on the queue of each leadership, before it runs.
+func newOutboxTask[Payload any](
+	outbox fsm.Outbox[Payload], deliver Delivery[Payload], configure func(*Queue[fsm.Record[Payload]]),
+) Task {
 	return func(ctx context.Context, leader *Leader) {
 		backlog := &leader.replica.backlog
 		// The commands that wait on a deposed leader must go to its successor.
@@ -26,7 +60,7 @@ func NewOutboxTask[Payload any](outbox fsm.Outbox[Payload], deliver Delivery[Pay
 			stalledCount = count
 		}
 		defer setStalledCount(0)
-		Queue[fsm.Record[Payload]]{
+		queue := Queue[fsm.Record[Payload]]{
 			Table:      outbox.Table,
 			IsHighRate: true,
 			IsReady:    outbox.IsReady,
@@ -41,7 +75,9 @@ func NewOutboxTask[Payload any](outbox fsm.Outbox[Payload], deliver Delivery[Pay
 				undeliveredCount.Add(int64(len(rows) - deliveredCount))
 			},
 			FinishPass: func() { setStalledCount(undeliveredCount.Swap(0)) },
-		}.Run(ctx, leader)
+		}
+		configure(&queue)
+		queue.Run(ctx, leader)
 	}
 }
 

@@ -37,6 +37,9 @@ type Queue[Item any] struct {
 	IsHighRate bool
 	// FinishPass, if not nil, is called by Run after each pass.
 	FinishPass func()
+	// IsBlocked, if not nil, reports whether Process would leave all rows of the last pass in the table. While it does,
+	// and the table is unchanged, Run reads no rows.
+	IsBlocked func() bool
 }
 
 // Run is a Task. It passes over the due rows at intervals, which share the node's ticks. While the table is empty, only
@@ -48,7 +51,7 @@ func (q Queue[Item]) Run(ctx context.Context, leader *Leader) {
 	}
 	for core.Sleep(ctx, core.ComputeTickDelay(interval)) {
 		changed := leader.replica.table.WatchTable(q.Table)
-		isEmpty := q.RunPass(ctx, leader)
+		isEmpty, err := q.processRows(ctx, leader)
 		if q.FinishPass != nil {
 			q.FinishPass()
 		}
@@ -57,6 +60,21 @@ func (q Queue[Item]) Run(ctx context.Context, leader *Leader) {
 			case <-changed:
 			case <-ctx.Done():
 			}
+		} else if err == nil && q.IsBlocked != nil {
+			q.waitUntilUnblocked(ctx, changed, interval)
+		}
+	}
+}
+
+// waitUntilUnblocked calls IsBlocked at each interval, until it returns false or changed is ready.
+func (q Queue[Item]) waitUntilUnblocked(ctx context.Context, changed <-chan struct{}, interval time.Duration) {
+	for q.IsBlocked() {
+		select {
+		case <-changed:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(core.ComputeTickDelay(interval)):
 		}
 	}
 }
@@ -66,6 +84,12 @@ func (q Queue[Item]) Run(ctx context.Context, leader *Leader) {
 // It starts with one batch at a time, which delays clients least, and adds one for each
 // maxQueueInterval that the pass has lasted: a long pass means that the queue is falling behind.
 func (q Queue[Item]) RunPass(ctx context.Context, leader *Leader) (isEmpty bool) {
+	isEmpty, _ = q.processRows(ctx, leader)
+	return isEmpty
+}
+
+// processRows is RunPass. It returns an error, which it has logged, if it could not read all due rows.
+func (q Queue[Item]) processRows(ctx context.Context, leader *Leader) (isEmpty bool, _ error) {
 	dueBound := uint64(math.MaxUint64)
 	if q.GetDueBound != nil {
 		dueBound = q.GetDueBound(ctx)
@@ -102,7 +126,7 @@ func (q Queue[Item]) RunPass(ctx context.Context, leader *Leader) (isEmpty bool)
 		})
 		if err != nil {
 			leader.LogFailure(ctx, "read queue", err)
-			return false
+			return false, err
 		}
 		if len(items) > 0 {
 			runningCount++
@@ -116,5 +140,5 @@ func (q Queue[Item]) RunPass(ctx context.Context, leader *Leader) (isEmpty bool)
 		}
 		waitForBatches(min(int(time.Since(start)/rampInterval), maxConcurrentBatches-1))
 	}
-	return isEmpty
+	return isEmpty, nil
 }
