@@ -66,5 +66,5 @@ One run had all the changes above, on 100 VMs that lost 12 to 16% of their time.
 | The next minute, with `--split-rows 20000` | 52,000 files a second at 3.4 ms each, on machines that were 14% idle. No host held up more than 9% of the batches. |
 | The design peak, about 3 minutes after the fill and 1 after a restart | No move. 141 elections in 60 s, nearly all handovers. No host held up more than 3% of the slow requests. |
 
-Thirteen nodes became [slow](slow-hosts.md) in that minute, and 14 recovered. At four leaders for each node, that explains three quarters of the elections. Many of those verdicts blamed the network, which has no growing delay before
-a recovery, as the processor has. Giving all verdicts that delay is the next step. Why the first 25 s of the fill were slow was not examined.
+Thirteen nodes became [slow](slow-hosts.md) in that minute, and 14 recovered. At four leaders for each node, that explains three quarters of the elections. Many of those verdicts blamed the network, which had no growing delay before
+a recovery, as the processor had. [All verdicts now have it](slow-hosts.md#relapses). Why the first 25 s of the fill were slow was not examined.

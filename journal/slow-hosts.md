@@ -92,3 +92,18 @@ Eight nodes shared three cores of a busy machine, under `fleet --rate 120`. The 
 | After | 4.9 s | 31; 534; 13; 23; 14 |
 
 On 96 hosts, all four nodes of one VM found themselves slow within 11 s of the first, in a run in which 10% of the time was stolen. Whether each verdict of those runs was right was not checked.
+
+## Relapses
+
+At a steady peak on [400 hosts](quick-spread.md#400-hosts), 13 nodes became slow in a minute and 14 recovered, which explains most of its 141 elections. Only the processor's verdict doubled its
+recovery delay with each relapse. The disk and the network now use the same `recoveryDelay`.
+
+A resource that relapses right after each recovery had a verdict every 11 s or so: about 330 in an hour. It now has 7 in the first 11 minutes, and then one every 11 minutes: 11 in that hour. These
+figures follow from the delays, which a test checks. **No cluster was measured.** The change does nothing for a node's first verdict, and we did not count how many of the 13 were relapses.
+The price is that a repaired host which had relapsed stays without leaderships for up to 640 s.
+
+The delay used to reset after 1,280 normal samples in a row. It now resets by time: a noisy disk seldom has such a run, and takes up to ten samples a second.
+
+A recovered node does take its leaderships back early. Each leader with more leaderships hands one over after a random delay of up to 0.1 s for each replica on its voters' nodes, which is some seconds, unless the
+node would then have the higher load. A short verdict therefore costs two elections for each leadership. We added no second delay there: a recovered node proves itself only under its work, and the recovery delay already bounds
+the repetitions.

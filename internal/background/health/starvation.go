@@ -25,9 +25,6 @@ const (
 	workFactor      = 1.5
 	// starvedSampleCount is the number of consecutive samples that give the verdict. One pause delays at most two.
 	starvedSampleCount = 3
-	// A starved node seems healthy without its work, so each relapse doubles the number of normal samples that it needs.
-	minRecoverySampleCount = 10
-	maxRecoverySampleCount = 640
 )
 
 // processorMethod returns the last sample of a peer.
@@ -54,7 +51,7 @@ type starvationVerdict struct {
 	isStarved bool
 	// starvedCount and normalCount are the lengths of the current runs of samples.
 	starvedCount, normalCount int
-	recoveryCount             int
+	recovery                  recoveryDelay
 }
 
 func (v *starvationVerdict) addSample(isStarved bool) {
@@ -65,11 +62,11 @@ func (v *starvationVerdict) addSample(isStarved bool) {
 	}
 	switch {
 	case !v.isStarved && v.starvedCount >= starvedSampleCount:
-		v.isStarved, v.recoveryCount = true, min(max(2*v.recoveryCount, minRecoverySampleCount), maxRecoverySampleCount)
-	case v.normalCount >= 2*maxRecoverySampleCount:
-		v.recoveryCount = 0
-	case v.normalCount >= v.recoveryCount:
+		v.isStarved = true
+		v.recovery.recordVerdict()
+	case v.isStarved && v.normalCount >= v.recovery.sampleCount:
 		v.isStarved = false
+		v.recovery.recordRecovery()
 	}
 }
 

@@ -38,13 +38,16 @@ func TestEachRelapseDoublesTheRecovery(t *testing.T) {
 		"xxx" + normal[1:] + "x" + normal[1:]:    true,
 		"xxx" + normal + "xxx" + normal:          true,
 		"xxx" + normal + "xxx" + normal + normal: false,
-		"xxx" + strings.Repeat(".", 2*maxRecoverySampleCount) + "xxx" + normal: false,
+		"xxx" + normal + strings.Repeat(".", 2*maxRecoverySampleCount) + "xxx" + normal: false,
 	} {
-		var tested starvationVerdict
-		for _, sample := range samples {
-			tested.addSample(sample == 'x')
-		}
-		require.Equal(t, isStarved, tested.isStarved, samples)
+		synctest.Test(t, func(t *testing.T) {
+			var tested starvationVerdict
+			for _, sample := range samples {
+				time.Sleep(sampleInterval)
+				tested.addSample(sample == 'x')
+			}
+			require.Equal(t, isStarved, tested.isStarved, samples)
+		})
 	}
 }
 

@@ -8,27 +8,35 @@ const (
 	slowFactor     = 3
 	recoveryFactor = 2
 	minExcess      = 500 * time.Microsecond
-	// slowScore is the number of consecutive samples that change a verdict.
+	// slowScore is the number of consecutive samples that give the verdict.
 	slowScore = 10
 )
 
 // verdict decides from a series of samples whether one resource is slow.
 type verdict struct {
-	// score is between 0 and slowScore, and isSlow changes only at those limits.
-	score  int
-	isSlow bool
+	// score rises to slowScore before the verdict. It then falls from recovery.sampleCount to 0 before the recovery.
+	score    int
+	isSlow   bool
+	recovery recoveryDelay
 }
 
 func (v *verdict) addSample(own, reference time.Duration) {
 	// A normal sample cancels two slow ones, so that noise does not accumulate on a healthy node.
-	limit, decrement := slowFactor*reference, 2
+	limit, decrement, maxScore := slowFactor*reference, 2, slowScore
 	if v.isSlow {
-		limit, decrement = recoveryFactor*reference, 1
+		limit, decrement, maxScore = recoveryFactor*reference, 1, v.recovery.sampleCount
 	}
 	if own > limit+minExcess {
-		v.score = min(v.score+1, slowScore)
+		v.score = min(v.score+1, maxScore)
 	} else {
 		v.score = max(v.score-decrement, 0)
 	}
-	v.isSlow = v.score == slowScore || v.isSlow && v.score > 0
+	switch {
+	case !v.isSlow && v.score == slowScore:
+		v.recovery.recordVerdict()
+		v.isSlow, v.score = true, v.recovery.sampleCount
+	case v.isSlow && v.score == 0:
+		v.recovery.recordRecovery()
+		v.isSlow = false
+	}
 }
