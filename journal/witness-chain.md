@@ -39,7 +39,29 @@ With six voters on 96 hosts, a request caused 0.63 heartbeats and as many respon
 ended the use of witnesses for 5 s, and the p99 of a bare round trip was 19 ms.
 
 The wait now follows the node's suspicion delay. A failure costs 0.2 s of ReadIndex, and only a second one within 8 reads 5 s. The next run, on noisier VMs, had 0.40 heartbeats.
-We did not find out how many of those belong to ReadIndex, and how many to shards that elections and moves had made active.
+On 400 hosts it was 0.32.
+
+A temporary build counted the causes in `scripts/local-fleet.sh --shards 80`, with 12 nodes and about 110 shards, for 16 s. Each round or tick sends five heartbeats. Each column is one run on a shared machine.
+
+| | 6 cores, 60 saves/s | 2 saturated cores, 130 saves/s |
+|---|---|---|
+| Heartbeats for a request; in all | 0.27; 1,615 | 1.12; 13,138 |
+| Linearizable queries | 4,140 | 8,952 |
+| ReadIndex rounds | 210 | 1,390 |
+| Queries with ReadIndex because the leader is on the caller's node | 209 | 740 |
+| Queries with ReadIndex after a failure of the witnesses | 0 | 687 |
+| Those failures: timeouts; refusals | 0; 0 | 216; 3 |
+| Ticks of idle leaders because a follower or a read was late | 0 | 930 |
+| Periodic ticks of idle leaders | 108 | 109 |
+| Ticks of active leaders | 5 | 187 |
+
+Without delays, requests cause heartbeats only through a local leader, which one query in 400 has on 400 hosts. Periodic ticks explain about 0.02 of the 0.32 there. Late witnesses and late followers remain, and locally
+they caused about 38% and 52% of the other heartbeats, and active shards 10%. We infer the same causes for 400 hosts, where the p99 of a round trip was 52 ms, but did not count there.
+
+Neither is fixed, because both changes would alter failover, which needs its own measurement:
+
+- A witness gets only the suspicion delay, and a timeout makes about three queries use ReadIndex. The router could keep accepting the late reply while it repeats the query, and not count it as a failure.
+- One late follower makes its leader tick Raft, which sends heartbeats to all five. While the leader has its quorum, only the late one needs them.
 
 ## Checks
 
