@@ -68,7 +68,7 @@ TypeScript compiled and ran a program that imports date-fns from a mount, and re
   |---|---|---|---|---|
   | 64 nodes | 41, 41 | 25,495, 22,173 | 3,184, 3,085 | 15.8, 16.2 |
   | 4 MiB or 4,096 items | 7, 7 | 7,321, 10,885 | 1,743, 1,820 | 10.3, 12.3 |
-- **Each changed index shard lists its classes again**, for its health and its conversions. `index.ListClasses` was 8 to 11% of the nodes' CPU in three profiles, mostly in Pebble's seeks. It does not shrink with the save.
+- **Each changed index shard listed its classes again**, for its health and its conversions. `index.ListClasses` was 8 to 11% of the nodes' CPU in three profiles, mostly in Pebble's seeks, whatever the size of the save. It now [follows the changes](class-listing.md).
 - The first readers of a version make the nodes read each file once. No stored object has many files, or they could not be shared.
 - Files above 1 MiB are uploaded without compression, which probably explains most of what a first save sends beyond the tar.zst.
 

@@ -76,16 +76,11 @@ func moveClassRow(tx *fsm.Transaction, key shard.Key, entry *Entry, partition ui
 	entry.ClassPartition = partition
 }
 
-// ListClasses returns the classes of the shard's entries, with one seek for each. Those of one scheme are
-// ordered by size. It omits released entries.
+// ListClasses returns the classes of the shard's entries. Those of one scheme are ordered by size. It omits released
+// entries.
 func ListClasses(reader *fsm.Reader) (classes []redundancy.Class) {
-	for next, isFound := uint64(0), true; isFound; {
-		isFound = false
-		for row := range reader.Scan(fsm.Row{Table: classTable, Partition: next}) {
-			classes = append(classes, decodeClass(row.Partition))
-			next, isFound = row.Partition+1, true
-			break
-		}
+	for _, partition := range reader.ListPartitions(classTable) {
+		classes = append(classes, decodeClass(partition))
 	}
 	return classes
 }

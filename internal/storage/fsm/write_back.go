@@ -28,6 +28,8 @@ type WriteBackTable struct {
 	checkpointCount uint64
 	// watches holds the open channels of WatchTable.
 	watches map[Table]chan struct{}
+	// partitionCaches holds the state of Reader.ListPartitions.
+	partitionCaches map[Table]*partitionCache
 
 	// The remaining fields belong to the replica's goroutine.
 
@@ -78,6 +80,9 @@ func (t *WriteBackTable) applyChanges(changes []rowChange) {
 	for _, change := range changes {
 		t.ByteCount += rowOverheadBytes + len(change.key) + len(change.value)
 		t.applyChange(change)
+		if cache := t.partitionCaches[Table(change.key[1])]; cache != nil && change.key[0] != StatePrefix {
+			cache.changes[parseRow(change.key).Partition] = change.isDeleted
+		}
 		if watch := t.watches[Table(change.key[1])]; watch != nil && !change.isDeleted {
 			close(watch)
 			delete(t.watches, Table(change.key[1]))
@@ -186,4 +191,7 @@ func (t *WriteBackTable) HasDeletedSpans() bool { return len(t.deletedSpans) > 0
 func (t *WriteBackTable) ClearCaches(applied *State) {
 	t.results = resultFilter{forgottenEpoch: applied.LoggedEpoch}
 	t.setting, t.hasRows = settingCache{}, map[Table]bool{}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.partitionCaches = nil
 }
