@@ -315,6 +315,7 @@ func TestSingleFullVoterWithoutBlobsGetsNoFurtherMetadata(t *testing.T) {
 			_, err := c.saveBody(core.Path(fmt.Sprintf("%0*d", pathSize, index)), strings.NewReader(""), 0)
 			require.NoError(t, err)
 		}
+		time.Sleep(5 * time.Second) // A voter outside the quorum gets its entries later.
 		if loggedBytes := c.fileSystems[2].loggedBytes.Load() - initialBytes; loggedBytes > pathCount*pathSize {
 			violation = fmt.Errorf("the full node has logged %d more bytes", loggedBytes)
 		}
