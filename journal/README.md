@@ -167,6 +167,8 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Overload of a whole cluster](overload.md)
 - [A hint of replicas in the link](replica-hints.md)
 - [The cost of a request with six voters](request-wakeups.md)
+- [Work on all shards](work-on-all-shards.md)
+- [Listing the classes of an index shard](class-listing.md)
 
 ## Testing
 

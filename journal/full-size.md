@@ -242,3 +242,8 @@ were handovers. So the capacity is below that goal, and refusals do not yet prev
 Timeouts of the watermark were still logged, about 150 in a minute.
 
 The phases with large files and with 1,000 nodes ran too, but we released the machines before we noticed that only 2 of their 100 reports had been copied. They are not used here.
+
+## 400 and 1,000 hosts again
+
+This run repeats the phases whose reports were lost. It also asks whether the growing delay before a slow node's recovery ends the elections, and whether 400 hosts keep every acknowledged file
+through a real power cut at the peak, with two hosts absent afterwards.
