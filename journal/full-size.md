@@ -247,3 +247,27 @@ The phases with large files and with 1,000 nodes ran too, but we released the ma
 
 This run repeats the phases whose reports were lost. It also asks whether the growing delay before a slow node's recovery ends the elections, and whether 400 hosts keep every acknowledged file
 through a real power cut at the peak, with two hosts absent afterwards.
+
+The code is that of the commit "Cache the classes of an index shard", with 4.5 million paths in 1,120 shards. Other tenants took 14 to 16% of the VMs' time again. No read was wrong, no request failed, and each row is one run.
+
+| Load | New small save, p50 in ms | Over the limit | p99 in ms | Over a round trip's | CPU for a request, ms | Elections |
+|---|---|---|---|---|---|---|
+| The design peak on 400 hosts, 60 s | 44 | 2.5 | 545 | 8.2 | 3.6 | 142 |
+| 230 saves/s of `fleet-artifacts`, 35 s | 90 | 4.1 | 876 | 8.7 | | 92 |
+| The design peak on 1,000 nodes of the same VMs, 40 s | 211 | 5.0 | **8,214** | 38 | 6.0 | 296 in 32 s |
+
+**The delay did not end the elections.** Twenty-five nodes became slow in that minute, and 12 recovered. The peak wrote 17 disk bytes for a new byte, probably with the compactions of the phases before it.
+
+**1,000 nodes no longer fail saves, but are overloaded.** Each has 0.4 of a core. The machines were 12% idle, a request took 18 frames and 6 ms, and the clients repeated the refused ones.
+
+| Other phases on 400 hosts | Result |
+|---|---|
+| New files from 32 MiB, in `fleet-artifacts` | p50 1.7 s and p99 8.5 s, against e0dbde8's 1 s and 17 s. The nodes wrote 1.8 bytes for a new byte. |
+| 2,000 agents read one 256 MiB layer at once | Half of the machines had finished after 7.7 s, 90% after 10.0 s, and the last after 16.2 s. e0dbde8 took 12, 17 and 34 s, and the goal is 12. We did not find out why the last was last. |
+| A power cut of all VMs at the peak, which drops unsynced writes. Two hosts in two zones then stay absent. | The other nodes needed no operator, and on the 99 machines that were timed they were ready within 6 s. 200 further writers had recorded 15,296 acknowledged files of 1 kB to 5 MB, and all were read back intact. |
+| `status` without a fault | `cleanup_failing` right after the fill and 35 s later, and `shards_degraded` in the first of those. We did not keep their messages. It was healthy in the five later samples. |
+
+The power cut also took the token file of `fleet.sh` on the first machine, which now syncs it. That machine's 148 files were therefore read only after the two hosts had returned.
+
+**The next limit is the cost of a message.** At the peak, the kernel and the tunnel take 70% as much time as the nodes do, and both follow the 12 frames and 2 fsyncs of a request. Calls by destination host, and
+small content in its index shard, are the designs that are not built yet.

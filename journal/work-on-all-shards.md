@@ -30,3 +30,8 @@ finds the result, so the node logs that error only after a minute, when `status`
   collector one query a second for each waiting node, whatever the number of shards.
 - Partitioning the deletions by node changes the disk format. A shard that keeps queuing deletions for live hosts still reads a dead host's rows in each pass.
 - A node without clients could stop polling its quotas, but its first save would then wait for a measurement of all covered shards, and fail while one is unavailable.
+
+## `fsck` in the simulation
+
+One seed of 1,200 failed before these changes: seed 5573 at the commit "Decode eight blocks of a read at a time". Its cluster had split 189 times, and `fsck` never answered within the simulation's 5 s. The audits beside it took 4 s each.
+`fsck` still scans the shards in turn, which is the probable cause. The limit stays.

@@ -70,7 +70,8 @@ start_nodes() {
   awk -v start="$start" -v end="$EPOCHREALTIME" -v count="$count" \
     'BEGIN { printf "%d nodes were ready after %.1f s\n", count, end - start }'
   [[ -s $data/token ]] ||
-    (umask 077 && retry_command "$dedupvol" token recover --peer "$own_address:$(get_peer_port "$first")" >"$data/token")
+    (umask 077 && retry_command "$dedupvol" token recover --peer "$own_address:$(get_peer_port "$first")" >"$data/token" &&
+      sync "$data/token")
 }
 
 # retry_command repeats its arguments for up to 150 s, and prints the errors of the last attempt only.
@@ -124,7 +125,7 @@ read_start_time() {
   echo "$start_time"
 }
 
-count_log_messages() { cat "$data"/*.log | { grep -oE 'msg="[^"]*"|msg=\S+|^(panic|fatal error):.*' || true; } | sort | uniq -c; }
+count_log_messages() { cat "$data"/*.log | { grep -aoE 'msg="[^"]*"|msg=\S+|^(panic|fatal error):.*' || true; } | sort | uniq -c; }
 
 # sum_counts reads the output of uniq -c, in which a count may be negative.
 sum_counts() { awk '{ count = $1; $1 = ""; sums[$0] += count } END { for (key in sums) if (sums[key]) print sums[key] key }' | sort -rn; }
