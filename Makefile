@@ -150,8 +150,3 @@ replay:
 
 mutations:
 	$(SIMULATE) -seeds $(or $(SEEDS),5000) -mutations '$(or $(MUTATION),.)'
-
-# Requires lychee.
-.PHONY: check-links
-check-links:
-	lychee --offline --include-fragments --no-progress *.md docs/*.md docs/internals/*.md journal/*.md

@@ -58,7 +58,7 @@ misses. "Current" means the build of that time.
 
 ## Dense hosts
 
-A *dense host* has one SSD and several large [hard disks](../docs/configuration.md#hard-disks). A hard disk gives about 125 seeks a second whatever
+A *dense host* has one SSD and several large [hard disks](../docs/reference/configuration.md#hard-disks). A hard disk gives about 125 seeks a second whatever
 its size, so seeks limit such a cluster before bytes do. [Sizing](../docs/sizing.md) turns these figures into hosts and SSDs.
 
 **No real hard disk was measured.** All runs have 24 nodes on one VM, and incompressible files. Figures in **bold** miss their
@@ -256,7 +256,7 @@ bytes per **distinct** byte, from one run.
 | Random 32 MiB files | 24 | 1.27 | 1.253 | 1.261 |
 | Random 32 MiB files | 24, with `--disk` | 1.27 | 1.254 | 1.267 |
 
-With [hard disks](../docs/configuration.md#hard-disks), content below 6 MiB gets a narrower code, which takes more space and fewer seeks.
+With [hard disks](../docs/reference/configuration.md#hard-disks), content below 6 MiB gets a narrower code, which takes more space and fewer seeks.
 
 ### Many small files
 

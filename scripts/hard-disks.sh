@@ -1,6 +1,6 @@
 #!/bin/bash
 # Measures $NODES local nodes that each have one --disk: XFS on a loop device in memory, limited to
-# 150 requests and 150 MB per second. docs/configuration.md has the results.
+# 150 requests and 150 MB per second. docs/reference/configuration.md has the results.
 #
 # Usage: hard-disks.sh [DEDUPVOL...]
 #

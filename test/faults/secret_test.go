@@ -23,7 +23,7 @@ func hasSecretCount(count int) func(schema.Status) bool {
 	}
 }
 
-// The test follows the procedures in docs/operations.md, one node at a time.
+// The test follows the procedures in docs/operations/hosts.md, one node at a time.
 func TestSecretRotationUnderLoad(t *testing.T) {
 	t.Parallel()
 	h := startConfiguredHarness(t, *firstSeed, testcluster.Config{NodeCount: 3, HasSecretFiles: true})

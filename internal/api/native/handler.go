@@ -1,4 +1,4 @@
-// Package native serves the routes for files and trees of the native HTTP API (docs/http-api.md). It
+// Package native serves the routes for files and trees of the native HTTP API (docs/reference/http-api.md). It
 // routes by string prefix, because http.ServeMux would normalize paths.
 package native
 

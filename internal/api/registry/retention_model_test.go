@@ -33,7 +33,7 @@ type modelItem struct {
 	wasTagged, wasAttached bool
 }
 
-// registryModel is what docs/registry.md says that a repository holds.
+// registryModel is what docs/reference/registry.md says that a repository holds.
 type registryModel struct {
 	image  testImage
 	random *rand.Rand

@@ -61,7 +61,7 @@ const (
 	failed      // save.err says why
 )
 
-// stepNames appear in the logs of requests, and in docs/monitoring.md.
+// stepNames appear in the logs of requests, and in docs/operations/monitoring.md.
 var stepNames = [stepCount]string{
 	stepLookUp: "lookup", stepRefresh: "refresh", stepRenew: "renew", stepProbe: "probe", stepRecheck: "recheck",
 	stepSeal: "seal", stepLink: "link", stepCommit: "commit", stepAwaitClaim: "await_claim",

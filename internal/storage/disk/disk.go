@@ -1,7 +1,7 @@
 // Package disk manages the directories that hold a node's large blobs, each usually a hard disk.
 //
 // A Set finds out which disk is in which directory, and a Disk confines the faults of one and orders
-// its I/O. docs/configuration.md describes both for operators. The invariants are:
+// its I/O. docs/reference/configuration.md describes both for operators. The invariants are:
 //
 //   - A disk is identified by its label, never by its directory.
 //   - Nothing is written to a directory unless it is empty or its label admits this node.
