@@ -175,6 +175,39 @@ func TestCodedUploadContinuesWithoutFailedHosts(t *testing.T) {
 	}
 }
 
+// Two seals are late, so the save waits before it falls back. The hosts delete their pending fragments in that time.
+func TestFallbackToReplicasOutlastsThePendingFragments(t *testing.T) {
+	var slowHosts sync.Map
+	runCodingCluster(t, func(c testCluster) {
+		defer time.Sleep(time.Minute)
+		defer slowHosts.Clear()
+		data := generateData(100 * codedBlockSize)
+		var deletedCount atomic.Int64
+		deleteFragments := func() {
+			for _, member := range c.Nodes {
+				infos, _ := member.Blobs.Scan(blob.Key{Fingerprint: sha256.Sum256(data)}, 1)
+				if len(infos) > 0 && infos[0].Fragment && member.Blobs.Delete([]blob.Key{infos[0].Key}) == nil {
+					deletedCount.Add(1)
+				}
+			}
+		}
+		_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut(data, func() {
+			for _, position := range c.listUploadHosts()[:2] {
+				slowHosts.Store(fmt.Sprint("host-", position), nil)
+			}
+			time.AfterFunc(2*time.Second, deleteFragments)
+		}))
+		require.NoError(c, err)
+		require.EqualValues(c, 7, deletedCount.Load())
+		c.requireContent(0, "file", data)
+	}, delayBlobSyncs(func(config *node.Config) time.Duration {
+		if _, isSlow := slowHosts.Load(config.Host); isSlow {
+			return 9 * time.Second
+		}
+		return 0
+	}))
+}
+
 func TestCodedUploadFailsWithFewerThanItsDataFragments(t *testing.T) {
 	runCodingCluster(t, func(c testCluster) {
 		_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut(generateData(100*codedBlockSize), func() {

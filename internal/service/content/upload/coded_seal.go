@@ -41,9 +41,14 @@ func (u *Upload) sealCoded(ctx context.Context) Sealed {
 		return sealed
 	}
 	coverage.Mark("coded upload fell back to replicas")
-	u.coded.close()
+	coded := u.coded
 	u.coded = nil
-	return u.sealReplicas(ctx, sealed.Encoding)
+	run := u.sealSessions(ctx, sealed.Encoding)
+	go func() { // The sessions pin the fragments, from which the third replica may still be decoded.
+		<-run.ended
+		coded.close()
+	}()
+	return u.getReplicas(run)
 }
 
 // sealFragments seals the fragments under new IDs, and gives a placeholder to each that fails or is late. It fails unless

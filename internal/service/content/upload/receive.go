@@ -41,7 +41,7 @@ func newReceiver(local *blobrpc.Host, downloads *download.Downloader) *receiver 
 }
 
 func (r *receiver) executeOperation(
-	ctx context.Context, writer *blob.Writer, op *operation, reportProgress func() error,
+	ctx context.Context, writer *sessionWriter, op *operation, reportProgress func() error,
 ) (core.Epoch, error) {
 	switch command := &op.command; command.Kind {
 	case commandPing:
@@ -56,11 +56,7 @@ func (r *receiver) executeOperation(
 		if err := writer.FlushBlocks(reportProgress); err != nil {
 			return 0, err
 		}
-		if command.Kind == commandSealFragment {
-			writer.SetFragmentSaving(command.SavedBytes)
-			return r.vetoSeal(writer.SealFragment(command.Key, command.Digest, command.Size))
-		}
-		return r.vetoSeal(writer.Seal(command.Key, command.Size))
+		return r.vetoSeal(writer.sealAndPin(command))
 	case commandVerifyFragment:
 		return 0, r.verifyFragment(ctx, command.Key, command.Digest, reportProgress)
 	case commandPull:
@@ -102,17 +98,6 @@ func (r *receiver) pullBlocks(
 		}
 		return consume(block, end)
 	})
-}
-
-func (r *receiver) createWriter(request *uploadRequest) (*blob.Writer, error) {
-	if request.IsSmallContent {
-		return r.Store.CreateResidentWriter(), nil
-	}
-	writer, err := r.Store.CreateWriter(request.ExpectedSize)
-	if err == nil && request.IsFragment {
-		writer.RedirectToDisk(blobrpc.GetDiskPriority(!request.IsFromClient))
-	}
-	return writer, err
 }
 
 func (r *receiver) runLocalSession(local *session, request *uploadRequest) error {

@@ -8,7 +8,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
-	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
 var uploadMethod = rpc.NewStreamMethod[uploadRequest]("content.Upload")
@@ -101,7 +100,7 @@ func (r *receiver) receiveOperation(
 }
 
 func (r *receiver) serveOperation(
-	ctx context.Context, writer *blob.Writer, stream blobrpc.ServerStream, op operation,
+	ctx context.Context, writer *sessionWriter, stream blobrpc.ServerStream, op operation,
 ) error {
 	if op.block != nil {
 		defer op.releaseMemory()
