@@ -584,8 +584,8 @@ func (z Failure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *File) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendString(o, string(z.Path))
 	o = msgp.AppendBytes(o, (z.Fingerprint)[:])
 	o = msgp.AppendInt64(o, z.Size)
@@ -621,6 +621,7 @@ func (z *File) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, int64(z.KeptUntil))
 	return
 }
 
@@ -809,6 +810,18 @@ func (z *File) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0009 int64
+			zb0009, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptUntil")
+				return
+			}
+			z.KeptUntil = Timestamp(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -833,6 +846,7 @@ func (z *File) Msgsize() (s int) {
 	for za0004 := range z.ReplicaHint {
 		s += z.ReplicaHint[za0004].Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 
@@ -1479,8 +1493,8 @@ func (z Policies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, string(z.Prefix))
 	o = msgp.AppendDuration(o, z.MaxAge)
 	o = msgp.AppendBool(o, z.IsSinceRead)
@@ -1492,6 +1506,7 @@ func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsImmutable)
 	o = msgp.AppendDuration(o, z.TrashAge)
 	o = msgp.AppendBool(o, z.IsPaused)
+	o = msgp.AppendDuration(o, z.KeepReportedAge)
 	return
 }
 
@@ -1600,6 +1615,14 @@ func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepReportedAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepReportedAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1614,7 +1637,7 @@ func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Policy) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Prefix)) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(string(z.Prefix)) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.DurationSize
 	return
 }
 

@@ -65,6 +65,8 @@ type File struct {
 	Tree *Tree
 	// ReplicaHint lists replicas that a small content had when the file was saved. It requires Version5. Listings omit it.
 	ReplicaHint []Location
+	// KeptUntil is the time before which no retention rule deletes the file. It requires Version5.
+	KeptUntil Timestamp
 
 	// Clock is that of the shard whose stat or listing has returned the file, or else nil.
 	Clock *ShardClock `msg:"-"`
@@ -125,7 +127,7 @@ func (f *File) GetLastWrite() Timestamp { return max(f.Modified, f.LastWrite) }
 
 // GetRetentionItem returns the times that a retention rule reads.
 func (f *File) GetRetentionItem() RetentionItem {
-	return RetentionItem{Created: f.GetCreated(), LastWrite: f.GetLastWrite(), LastRead: f.LastRead}
+	return RetentionItem{Created: f.GetCreated(), LastWrite: f.GetLastWrite(), LastRead: f.LastRead, KeptUntil: f.KeptUntil}
 }
 
 // GetLastUse returns the time of the file's write or of its last recorded read.
@@ -159,7 +161,8 @@ type Precondition struct {
 	NoneMatch []Fingerprint
 	// Ref, if nonzero, requires the file with this File.Ref.
 	Ref RefID
-	// MaxLastUse, if nonzero, rejects a file whose File.GetLastUse is later.
+	// MaxLastUse, if nonzero, rejects a file whose File.GetLastUse is later, and the delete of one before its
+	// File.KeptUntil. Only retention sets it.
 	MaxLastUse Timestamp
 	// MatchETags and NoneMatchETags extend Match and NoneMatch by values of File.GetETag.
 	MatchETags, NoneMatchETags []string

@@ -39,6 +39,8 @@ type Policy struct {
 	// IsPaused keeps the retention rule from deleting. It still takes precedence over the rules of shorter prefixes,
 	// and reads are still recorded.
 	IsPaused bool
+	// KeepReportedAge is the input of GetKeepReportedAge. It requires Version5.
+	KeepReportedAge time.Duration
 }
 
 // HasRetention reports whether p has a retention rule.

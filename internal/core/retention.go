@@ -14,6 +14,8 @@ const (
 	// MaxCreationSkew is how far in the future a creation may be dated, and still count for Policy.KeepLastCount. A later
 	// one is from clocks that ran ahead, and would raise the cutoff above every write until that date.
 	MaxCreationSkew = time.Minute
+	// DefaultKeepReportedAge is the time for which Bazel, by default, relies on a blob that a cache has reported.
+	DefaultKeepReportedAge = 3 * time.Hour
 
 	// A file's reads are recorded about readRecordsPerMaxAge times within Policy.MaxAge, and at least
 	// once per maxReadResolution.
@@ -31,6 +33,8 @@ type RetentionItem struct {
 	LastWrite Timestamp
 	// LastRead is the time of the last recorded read, or zero.
 	LastRead Timestamp
+	// KeptUntil is File.KeptUntil. A directory has none.
+	KeptUntil Timestamp
 }
 
 // Merge returns the item that consists of both parts, as a directory does of its files.
@@ -68,9 +72,19 @@ func (p *Policy) ComputeCutoff(creations []Timestamp, now Timestamp) Timestamp {
 // ComputeExpiry returns the time at which item reaches MaxAge.
 func (p *Policy) ComputeExpiry(item RetentionItem) Timestamp {
 	if !p.IsSinceRead {
-		return item.LastWrite.Add(p.MaxAge)
+		return max(item.LastWrite.Add(p.MaxAge), item.KeptUntil)
 	}
-	return max(item.LastWrite, item.LastRead, p.ReadsRecordedSince).Add(p.GetReadResolution()).Add(p.MaxAge)
+	lastUse := max(item.LastWrite, item.LastRead, p.ReadsRecordedSince)
+	return max(lastUse.Add(p.GetReadResolution()).Add(p.MaxAge), item.KeptUntil)
+}
+
+// GetKeepReportedAge returns how long a file stays after a build cache has stored it or reported it present. p is the
+// rule of the file, or nil.
+func (p *Policy) GetKeepReportedAge() time.Duration {
+	if p == nil || p.KeepReportedAge == 0 {
+		return DefaultKeepReportedAge
+	}
+	return p.KeepReportedAge
 }
 
 // GetReadResolution returns the time after a file's last use during which a read is not recorded.

@@ -26,6 +26,13 @@ func (s *Session) StatAll(ctx context.Context, paths []core.Path) []volume.StatO
 		func(err error) volume.StatOutcome { return volume.StatOutcome{Err: err} })
 }
 
+// KeepAll requires the read grant for each path.
+func (s *Session) KeepAll(ctx context.Context, paths []core.Path) []volume.KeepOutcome {
+	return applyPermitted(ctx, paths, s.gate.volume.KeepAll,
+		func(path *core.Path) error { return s.Authorize(auth.Read, *path) },
+		func(err error) volume.KeepOutcome { return volume.KeepOutcome{Err: err} })
+}
+
 // Get requires the read grant.
 func (s *Session) Get(ctx context.Context, path core.Path, selectRange volume.RangeSelector) (core.File, io.ReadCloser, error) {
 	if err := s.Authorize(auth.Read, path); err != nil {

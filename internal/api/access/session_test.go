@@ -63,6 +63,7 @@ func TestSessionRefusesEveryOperationOutsideItsPaths(t *testing.T) {
 		for name, err := range map[string]error{
 			"Stat":              getError(session.Stat(ctx, path)),
 			"StatAll":           session.StatAll(ctx, []core.Path{"own/a", path})[1].Err,
+			"KeepAll":           session.KeepAll(ctx, []core.Path{"own/a", path})[1].Err,
 			"Get":               getErr,
 			"List":              getError(session.List(ctx, core.ListRequest{Prefix: path})),
 			"HasPaths":          getError(session.HasPaths(ctx, path, "")),

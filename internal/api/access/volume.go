@@ -64,6 +64,8 @@ type Batches interface {
 	RecallAll(ctx context.Context, refusals []volume.Refusal) []volume.SaveOutcome
 	DeleteAll(ctx context.Context, requests []volume.DeleteRequest) []error
 	StatAll(ctx context.Context, paths []core.Path) []volume.StatOutcome
+	// KeepAll reports which paths exist, and keeps those from retention for the time that their rule states.
+	KeepAll(ctx context.Context, paths []core.Path) []volume.KeepOutcome
 	// GetAll yields the index and the outcome of each path, in order. It reserves its own read-ahead.
 	GetAll(ctx context.Context, request volume.GetAllRequest) iter.Seq2[int, volume.ReadOutcome]
 }

@@ -51,6 +51,8 @@ type Target struct {
 	FallbackTrashAge time.Duration
 	// UploadOwner, if not empty, is the path whose quotas apply to a temporary link with an upload mark.
 	UploadOwner core.Path
+	// IsKept makes the file stay as after KeepAll, from core.Version5 on.
+	IsKept bool
 	// AcceptsTree lets the source of a copy or of NewRelink be a directory tree. Otherwise that gives ErrIsTree.
 	AcceptsTree bool
 	// omitsMD5 keeps an MD5 that only the index knows out of the link. Its S3 ETag would otherwise

@@ -32,6 +32,8 @@ type LinkCall struct {
 	FallbackTrashAge time.Duration
 	// Lifetime, if nonzero, sets File.Attributes.Expires from the time of the command.
 	Lifetime time.Duration
+	// KeepAge, if nonzero, sets File.KeptUntil likewise. It requires core.Version5.
+	KeepAge time.Duration
 }
 
 // Linked is the result of a LinkCall. If that repeats an earlier command, File has the Ref and the content of that
@@ -72,7 +74,7 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 			request.File.Attributes = core.Attributes{}
 		}
 		request.RecordsTimes, request.FallbackTrashAge = true, link.FallbackTrashAge
-		request.Lifetime = link.Lifetime
+		request.Lifetime, request.KeepAge = link.Lifetime, link.KeepAge
 	}
 	linkCommand.CallBatch(ctx, c.router, calls)
 	results := make([]Linked, len(calls))
