@@ -4,7 +4,8 @@
 cache_directory=${XDG_CACHE_HOME:-$HOME/.cache}/dedupvol
 PATH=$PWD/bin:$PATH
 
-# install_packages ENVIRONMENT PACKAGE... installs conda-forge packages, prints their versions and extends PATH.
+# install_packages ENVIRONMENT PACKAGE... installs conda-forge packages, each NAME or NAME=VERSION, prints their
+# versions and extends PATH.
 install_packages() {
   local prefix=$cache_directory/$1 packages=("${@:2}") package
   if ! grep -qsFx "${packages[*]}" "$prefix/packages"; then
@@ -12,9 +13,19 @@ install_packages() {
     echo "${packages[*]}" >"$prefix/packages"
   fi
   for package in "${packages[@]}"; do
-    basename "$prefix/conda-meta/$package"-[0-9]*.json .json
+    basename "$prefix/conda-meta/${package%%=*}"-[0-9]*.json .json
   done
   PATH=$prefix/bin:$PATH
+}
+
+# install_npm_packages ENVIRONMENT NAME@VERSION... installs npm packages and extends PATH.
+install_npm_packages() {
+  local prefix=$cache_directory/$1 packages=("${@:2}")
+  if ! grep -qsFx "${packages[*]}" "$prefix/packages"; then
+    npm install --no-audit --no-fund --prefix "$prefix" "${packages[@]}"
+    echo "${packages[*]}" >"$prefix/packages"
+  fi
+  PATH=$prefix/node_modules/.bin:$PATH
 }
 
 # start_cluster DEFAULT_BASE_PORT [SERVE_FLAG...] starts four nodes, which stop when the script exits.
