@@ -20,6 +20,8 @@ type request struct {
 	data       []byte
 	section    *io.SectionReader
 	onProgress func(int64)
+	// isCompressed sends section as zstd frames.
+	isCompressed bool
 	// trailingHash, if not nil, is sent after section.
 	trailingHash *pendingHash
 	// write is nil for a request without an idempotency key.
@@ -88,6 +90,9 @@ func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) erro
 	if call.section != nil {
 		message.Body, message.GetBody, message.ContentLength = &a.upload, nil, call.section.Size()
 		message.Header.Set("Expect", "100-continue") // A refusal or a duplicate then costs no upload.
+	}
+	if call.isCompressed {
+		message.Body, message.ContentLength = &frameEncoder{ReadCloser: &a.upload}, -1
 	}
 	if call.trailingHash != nil {
 		attachTrailingHash(message, &a.upload, call.trailingHash)

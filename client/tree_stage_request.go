@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -192,8 +193,11 @@ func (s *stager) uploadLargeFile(ctx context.Context, file *stagedFile, reader i
 	}
 	if err == nil {
 		call := &request{
-			method: http.MethodPut, route: wire.UploadRoute, header: http.Header{wire.ChecksumHeader: {body.sha256}},
-			section: body.section, isLong: true, mayWait: true, isStateless: true,
+			method: http.MethodPut, route: wire.UploadRoute, section: body.section,
+			header: http.Header{
+				wire.ChecksumHeader: {body.sha256}, wire.SizeHeader: {strconv.FormatInt(body.size, 10)}, "Content-Encoding": {wire.ZstdEncoding},
+			},
+			isCompressed: true, isLong: true, mayWait: true, isStateless: true,
 		}
 		_, err = s.client.sendRequest(ctx, call)
 	}

@@ -185,6 +185,21 @@ func TestTrees(t *testing.T) {
 		require.Zero(t, saveFiles(t, job, "job/wide-again", wide, "").SentBytes)
 	})
 
+	t.Run("a large file is sent compressed", func(t *testing.T) {
+		var sentBytes atomic.Int64
+		counting := newJob(t, func(_ http.ResponseWriter, r *http.Request) bool {
+			if body, _ := io.ReadAll(r.Body); len(body) > 0 {
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				sentBytes.Add(int64(len(body)))
+			}
+			return false
+		})
+		zeros := testFiles{"zeros": make([]byte, 10<<20+1)}
+		saveFiles(t, counting, "job/zeros", zeros, "")
+		require.Less(t, sentBytes.Load(), int64(1<<20))
+		requireTree(t, job, "job/zeros", zeros)
+	})
+
 	t.Run("a file that changes after its hash fails the save", func(t *testing.T) {
 		for index, name := range []string{"file-000", "file-001", "large"} {
 			changing := generateFiles(byte(20+index), 2)

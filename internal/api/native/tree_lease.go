@@ -11,7 +11,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/tree"
 )
 
 const (
@@ -113,17 +112,5 @@ func (h handler) serveLeaseCommand(
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
 	}
-	return err
-}
-
-func uploadMember(ctx context.Context, w http.ResponseWriter, r *http.Request, lease access.TreeLease) error {
-	fingerprint, err := core.ParseFingerprint(r.Header.Get(wire.ChecksumHeader))
-	if err != nil {
-		return fmt.Errorf("%s: %w", wire.ChecksumHeader, err)
-	}
-	if err := api.CheckBodyLength(r); err != nil {
-		return err
-	}
-	_, err = lease.PutFile(ctx, tree.Content{Fingerprint: tree.Fingerprint(fingerprint), Size: r.ContentLength}, api.WrapBody(w, r))
 	return err
 }

@@ -134,12 +134,31 @@ func TestTreesByLeases(t *testing.T) {
 	for name, check := range map[string]func(t *testing.T, root, job, peer caller){
 		"hashes": checkHashesGiveNoAccess, "proofs": checkProofsOfFiles, "base": checkBaseProvesSharedFiles,
 		"ownership": checkLeaseOwnership, "blocks": checkBlockReads, "nodes": checkNodeRefusals,
+		"compression": checkCompressedUploads,
 	} {
 		t.Run(name, func(t *testing.T) {
 			check(t, caller{t, urls[0], cluster.RootToken.FormatBearer()}, caller{t, urls[1], job.FormatBearer()},
 				caller{t, urls[2], peer.FormatBearer()})
 		})
 	}
+}
+
+func checkCompressedUploads(_ *testing.T, _, job, _ caller) {
+	lease, _ := job.openLease("", "team/compressed")
+	upload := func(status int, content, body string, size int) {
+		job.expectStatus(status, "PUT tree-lease/upload", body, lease, "X-Checksum-Sha256: "+hashText(content),
+			"Content-Encoding: zstd", fmt.Sprint("X-Content-Size: ", size))
+	}
+	content := generateText(1, 5000)
+	frame := string(compression.AppendFrame(nil, []byte(content)))
+	upload(204, content+content, frame+frame, 2*len(content))
+	upload(400, content, frame, -1)
+	upload(400, content, frame, len(content)-1)
+	upload(400, content, frame, len(content)+1)
+	upload(400, content, frame[:len(frame)-1], len(content))
+	upload(400, content, content, len(content))
+	zeros := make([]byte, wire.MaxUploadFrameSize)
+	upload(413, strings.Repeat(string(zeros), 3), strings.Repeat(string(compression.AppendFrame(nil, zeros)), 3), 3*len(zeros))
 }
 
 // checkHashesGiveNoAccess has all nodes of a tree, and expects the same answers whether or not its files are stored.

@@ -52,13 +52,17 @@ func readTreeItems[Item any, Pointer interface {
 	return items, nil
 }
 
+func parseContentEncoding(r *http.Request) (isCompressed bool, _ error) {
+	encoding := r.Header.Get("Content-Encoding")
+	if encoding != "" && encoding != wire.ZstdEncoding {
+		return false, fmt.Errorf("%w: Content-Encoding %.40q is not %s", core.ErrInvalid, encoding, wire.ZstdEncoding)
+	}
+	return encoding != "", nil
+}
+
 func decodeContentEncoding(r *http.Request, body []byte) ([]byte, error) {
-	switch encoding := r.Header.Get("Content-Encoding"); encoding {
-	case "":
-		return body, nil
-	case wire.ZstdEncoding:
-	default:
-		return nil, fmt.Errorf("%w: Content-Encoding %.40q is not %s", core.ErrInvalid, encoding, wire.ZstdEncoding)
+	if isCompressed, err := parseContentEncoding(r); !isCompressed {
+		return body, err
 	}
 	size := compression.GetDeclaredSize(body, wire.MaxBatchBytes)
 	if size > wire.MaxBatchBytes {

@@ -46,6 +46,14 @@ const (
 	TreeSelectionFieldCount = 4
 )
 
+// The body of UploadRoute may have the Content-Encoding zstd, and then states the size of its content in SizeHeader.
+const (
+	// MaxUploadFrameSize limits the window of its frames.
+	MaxUploadFrameSize = 1 << 20
+	// MaxUploadRatio limits the content, beyond one frame, to that multiple of the bytes that were sent.
+	MaxUploadRatio = 256
+)
+
 // TreeCounts is the field "tree" in the JSON of a path that names a tree. The "sha256" beside it is that of the root
 // node, and the "size" sums the files and the targets of the symbolic links.
 type TreeCounts struct {
