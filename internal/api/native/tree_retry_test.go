@@ -35,6 +35,27 @@ func TestTarSaveRepeatsARefusedStep(t *testing.T) {
 	}
 }
 
+func TestTarSaveRepeatsTheUploadOfALargeMember(t *testing.T) {
+	archive := encodeTar(t, newFileMember("large", generateText(1, 1<<20+1)))
+	synctest.Test(t, func(t *testing.T) {
+		const headerSize = 512
+		cluster := nodetest.Start(t, 3)
+		sender, waitForResponse := startTarSave(t, cluster, archive[:headerSize+1000])
+		cluster.StopNode(1)
+		cluster.StopNode(2)
+		go func() {
+			_, _ = io.WriteString(sender, archive[headerSize+1000:]) // The status shows whether it was read.
+			_ = sender.Close()
+		}()
+		time.Sleep(25 * time.Second)
+		require.NoError(t, cluster.StartNode(1))
+		require.NoError(t, cluster.StartNode(2))
+		response := waitForResponse()
+		require.NoError(t, sender.Close())
+		require.Equal(t, http.StatusCreated, response.Code, response.Body.String())
+	})
+}
+
 func TestTarSaveWithoutABaseIsRetryableAfterALoss(t *testing.T) {
 	content := generateText(1, 1<<20+1)
 	archive := encodeTar(t, newFileMember("large", content))
@@ -52,7 +73,7 @@ func TestTarSaveWithoutABaseIsRetryableAfterALoss(t *testing.T) {
 // startTarSave returns once node 0 has opened a lease and read archive. The save continues when sender is closed.
 func startTarSave(
 	t *testing.T, cluster *nodetest.Cluster, archive string,
-) (sender io.Closer, waitForResponse func() *httptest.ResponseRecorder) {
+) (sender io.WriteCloser, waitForResponse func() *httptest.ResponseRecorder) {
 	local := cluster.Nodes[0]
 	server := native.NewHandler(access.NewGate(local.Volume, local.Mirror).WithTrees(local.Trees))
 	body, writer := io.Pipe()

@@ -123,7 +123,7 @@ func (s *tarSave) receiveFile(ctx context.Context, entry *tree.Entry, body io.Re
 		if err := s.flushBatch(ctx); err != nil {
 			return err
 		}
-		stored, err := s.lease.PutFile(ctx, tree.Content{Size: entry.Size}, body)
+		stored, err := putFile(ctx, s.lease, entry.Size, body)
 		entry.Fingerprint = stored.Fingerprint
 		return err
 	}
@@ -173,7 +173,7 @@ func (s *tarSave) stageNodes(ctx context.Context, keepsTimes bool) (tree.Content
 	}
 	root := nodes[len(nodes)-1]
 	if keepsTimes {
-		if _, err := s.lease.PutFile(ctx, tree.Content{Fingerprint: root.Times, Size: int64(len(times))}, bytes.NewReader(times)); err != nil {
+		if _, err := putFile(ctx, s.lease, int64(len(times)), bytes.NewReader(times)); err != nil {
 			return tree.Content{}, err
 		}
 	}
