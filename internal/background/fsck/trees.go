@@ -130,7 +130,7 @@ func (a *audit) checkUseCounts(ctx context.Context, lists []fsm.Record[namespace
 	return nil
 }
 
-// checkLists requires the refs of each list, and that it is dropped or registered.
+// checkLists requires the refs of each list, and that it is dropped, or else registered and equal to the children of its node.
 func (a *audit) checkLists(ctx context.Context, lists []fsm.Record[namespace.ChildList]) error {
 	live := slices.DeleteFunc(slices.Clone(lists), func(list fsm.Record[namespace.ChildList]) bool { return list.Value.IsDropped })
 	nodes := batching.Map(live, func(list fsm.Record[namespace.ChildList]) core.Fingerprint { return list.Value.Node })
@@ -141,6 +141,18 @@ func (a *audit) checkLists(ctx context.Context, lists []fsm.Record[namespace.Chi
 		if answer.Subtree.List != live[position].ID {
 			a.report.recordProblem(OrphanedRefs, 1, "child list %x of node %s is not registered",
 				live[position].ID, nodes[position])
+		}
+	}
+	differences, err := a.config.Trees.CompareLists(ctx, live)
+	if err != nil {
+		return err
+	}
+	for _, difference := range differences {
+		for _, child := range difference.Missing {
+			a.report.recordProblem(DanglingLinks, 1, "the child list of node %s has no ref on %s", difference.Node, child.Fingerprint)
+		}
+		for _, target := range difference.Surplus {
+			a.report.recordProblem(OrphanedRefs, 1, "node %s does not name %s, which its child list has", difference.Node, target.Fingerprint)
 		}
 	}
 	return a.checkGroupRefs(ctx, maintenance.ListChildRefs(lists))

@@ -114,3 +114,25 @@ func TestSaveRepairsATreeThatLostANodeAndItsList(t *testing.T) {
 		require.Empty(t, f.node.Mirror.ListDamage(shard.Index))
 	})
 }
+
+func TestFsckComparesAListWithItsNode(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		leaf := f.buildTree("first", 0)[0]
+		f.mustSaveTree("a", "first")
+		f.waitForEntries(treeEntryCount)
+		f.suspendReclamation() // The surplus list is then not dropped.
+		node, files := core.Fingerprint(leaf.Fingerprint), leaf.ListContents()
+		children := []namespace.Target{{Fingerprint: node, Size: leaf.NodeSize}, {Fingerprint: core.Fingerprint{1}, Size: 1}}
+		for _, file := range files[1:] {
+			children = append(children, namespace.Target{Fingerprint: core.Fingerprint(file.Fingerprint), Size: file.Size})
+		}
+		require.NoError(t, namespace.NewClient(f.node.Router).OpenLease(t.Context(), namespace.StageCall{
+			Lease: namespace.NewLeaseKey(namespace.NewGroup()), Lifetime: 100, Epoch: f.node.Endpoint.Epochs().Now(),
+			Items: []namespace.StagedItem{{
+				Hold: namespace.Hold{Target: namespace.Target{Fingerprint: node, IsSubtree: true}}, List: namespace.NewListID(), Children: children,
+			}},
+		}, namespace.Lease{}))
+		require.Contains(t, f.formatFindings("dangling_links"), "has no ref on "+files[0].Fingerprint.String())
+		require.Contains(t, f.formatFindings("orphaned_refs"), "does not name "+core.Fingerprint{1}.String())
+	})
+}
