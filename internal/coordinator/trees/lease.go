@@ -194,6 +194,12 @@ func (l *Lease) Renew(ctx context.Context) error {
 		}
 		return l.sendStage(ctx, c.epochs.Now(), nil)
 	})
+	if err == nil && l.generation != 0 && c.config.Volume.HasQuota(l.Path) {
+		var holds namespace.Holds
+		if holds, err = l.findHolds(ctx, nil); err == nil {
+			err = l.chargeQuota(ctx, &holds.Lease, 0, 0)
+		}
+	}
 	if err == nil && l.generation == 0 {
 		current, statErr := c.config.Volume.Stat(volume.KeepLastRead(ctx), l.Base.File.Path)
 		if statErr == nil && current.Ref == l.Base.File.Ref {
@@ -218,5 +224,9 @@ func (l *Lease) KeepAlive(ctx context.Context) (stop func()) {
 
 // Close releases all that only the lease keeps. After an error, the expiry does that.
 func (l *Lease) Close(ctx context.Context) error {
-	return refuseUnknown(l.coordinator.namespace.CloseLease(ctx, l.key))
+	err := l.coordinator.namespace.CloseLease(ctx, l.key)
+	if err == nil && l.generation != 0 {
+		err = l.coordinator.config.Volume.RemoveCharge(ctx, l.getCharge())
+	}
+	return refuseUnknown(err)
 }

@@ -124,6 +124,28 @@ func TestQuotaRefusesATreeBeforeItsUpload(t *testing.T) {
 	})
 }
 
+func TestOpenLeasesCountTowardTheQuota(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.setPolicy(control.QuotaPart, core.Policy{Prefix: "limited/", QuotaBytes: 10})
+		stageElsewhere := func() error {
+			lease := f.openLease("limited/b", "")
+			_, err := lease.Stage(t.Context(), trees.StageRequest{Files: [][]byte{[]byte("abcdef")}})
+			require.NoError(t, lease.Close(t.Context()))
+			return err
+		}
+		first := f.openLease("limited/a", "")
+		f.mustStage(first, trees.StageRequest{Files: [][]byte{[]byte("123456")}})
+		require.ErrorContains(t, stageElsewhere(), "6 in unfinished uploads")
+		stopRenewals := first.KeepAlive(t.Context())
+		time.Sleep(3 * first.GetLifetime())
+		require.ErrorIs(t, stageElsewhere(), core.ErrQuotaExceeded, "while the lease is renewed")
+		stopRenewals()
+		time.Sleep(2 * first.GetLifetime())
+		require.NoError(t, stageElsewhere(), "after the lease has expired")
+		require.NoError(t, stageElsewhere(), "after the previous lease was closed")
+	})
+}
+
 func TestImmutableTreeAcceptsOnlyItself(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.setPolicy(control.ProtectionParts, core.Policy{Prefix: "release/", IsImmutable: true})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/tree"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
@@ -67,19 +68,19 @@ func (l *Lease) PutFile(ctx context.Context, declared tree.Content, body io.Read
 	if err != nil {
 		return tree.Content{}, err
 	}
-	checkQuota := func(size int64) error {
+	chargeQuota := func(size int64) error {
 		if holds.States[0].IsHeld { // A retry adds nothing.
 			return nil
 		}
-		return l.checkQuota(ctx, &holds.Lease, max(size, 0), 0)
+		return l.chargeQuota(ctx, &holds.Lease, max(size, 0), 0)
 	}
-	if err := checkQuota(declared.Size); err != nil {
+	if err := chargeQuota(declared.Size); err != nil {
 		return tree.Content{}, err
 	}
 	member := c.config.Volume.PutMember(ctx, l.key.Group, fingerprint, declared.Size, body)
 	stored := tree.Content{Fingerprint: tree.Fingerprint(member.Fingerprint), Size: member.Size}
 	if member.Err == nil && declared.Size == core.UnknownSize {
-		member.Err = checkQuota(stored.Size)
+		member.Err = chargeQuota(stored.Size)
 	}
 	if member.Err != nil || stored.Size == 0 {
 		return stored, member.Err
@@ -104,7 +105,12 @@ func (e evidence) newItem(target namespace.Target) namespace.StagedItem {
 	return namespace.StagedItem{Hold: namespace.Hold{Target: target, Mark: e.mark, IsConfirmed: e.isConfirmed}}
 }
 
-// checkQuota refuses a lease that would hold more than a tree at its path may have. A held file is later part of a leaf.
-func (l *Lease) checkQuota(ctx context.Context, current *namespace.Lease, fileSize, leafSize int64) error {
-	return l.coordinator.config.Volume.CheckQuota(ctx, l.Path, max(current.FileSize+fileSize, current.LeafSize+leafSize))
+// chargeQuota charges what the lease would hold with the added sizes. A held file is later part of a leaf.
+func (l *Lease) chargeQuota(ctx context.Context, current *namespace.Lease, fileSize, leafSize int64) error {
+	size := max(current.FileSize+fileSize, current.LeafSize+leafSize)
+	return refuseUnknown(l.coordinator.config.Volume.RaiseCharge(ctx, l.getCharge(), size))
+}
+
+func (l *Lease) getCharge() volume.LeaseCharge {
+	return volume.LeaseCharge{Owner: l.Path, LeaseID: string(l.ID), Lifetime: l.GetLifetime()}
 }

@@ -334,7 +334,7 @@ func (s *staging) storeBodies(ctx context.Context) (heldFiles []tree.Content, _ 
 		}
 	}
 	if fileSize+leafSize > 0 {
-		if err := s.checkQuota(ctx, &s.current, fileSize, leafSize); err != nil {
+		if err := s.chargeQuota(ctx, &s.current, fileSize, leafSize); err != nil {
 			return nil, err
 		}
 	}

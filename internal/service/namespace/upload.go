@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -33,6 +34,23 @@ func SetUploadMark(attributes *core.Attributes) {
 // HasUploadMark reports whether file counts in Usage.UploadBytes.
 func HasUploadMark(file *core.File) bool {
 	return isTemporary(file.Path, &file.Attributes) && file.Attributes.Metadata[uploadMarkKey] != ""
+}
+
+// SetUploadSize is SetUploadMark for an empty link that counts as size bytes. It requires core.Version5.
+func SetUploadSize(attributes *core.Attributes, size int64) {
+	SetUploadMark(attributes)
+	attributes.Metadata[uploadMarkKey] = strconv.FormatInt(size, 10)
+}
+
+// GetUploadSize returns the share of file in Usage.UploadBytes.
+func GetUploadSize(file *core.File) int64 {
+	if !HasUploadMark(file) {
+		return 0
+	}
+	if size, err := strconv.ParseInt(file.Attributes.Metadata[uploadMarkKey], 10, 64); err == nil {
+		return size
+	}
+	return file.Size
 }
 
 // listUploadRanges returns the ranges of the uploads for prefix that listCoveredRanges does not have.

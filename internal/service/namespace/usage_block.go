@@ -47,7 +47,7 @@ func summarizeLink(file *core.File) summary {
 	case !file.Path.IsHidden():
 		link.Usage = Usage{FileCount: 1, LogicalBytes: file.GetTotalSize()}
 	case HasUploadMark(file):
-		link.UploadBytes = file.Size
+		link.UploadBytes = GetUploadSize(file)
 	case isInRepository && !isTemporary(file.Path, &file.Attributes):
 		link.LogicalBytes = file.Size
 	}

@@ -195,11 +195,9 @@ func (g *Guard) measureReplaced(ctx context.Context, charge Charge) (replacement
 	if err != nil || charge.UploadOwner == "" {
 		return replaced, err
 	}
-	if replaced.size = 0; namespace.HasUploadMark(&file) {
-		replaced.size = file.GetTotalSize()
-	}
+	replaced.size = namespace.GetUploadSize(&file)
 	owner, err := g.findFile(ctx, charge.UploadOwner)
-	replaced.ownerSize = owner.Size
+	replaced.ownerSize = owner.GetTotalSize()
 	return replaced, err
 }
 
