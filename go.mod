@@ -39,7 +39,18 @@ require (
 	google.golang.org/protobuf v1.36.12
 )
 
-require github.com/klauspost/reedsolomon v1.14.2
+require (
+	github.com/bazelbuild/remote-apis v0.0.0-20260908115904-76ddd98e1f92
+	github.com/klauspost/reedsolomon v1.14.2
+	google.golang.org/genproto/googleapis/bytestream v0.0.0-20261118221215-c8830f628b3f
+	google.golang.org/genproto/googleapis/rpc v0.0.0-20261221170044-6871568f69e5
+	google.golang.org/grpc v1.86.0
+)
+
+require (
+	cloud.google.com/go/longrunning v0.8.0 // indirect
+	google.golang.org/genproto/googleapis/api v0.0.0-20260921155816-b14227669459 // indirect
+)
 
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect

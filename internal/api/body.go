@@ -17,6 +17,9 @@ const (
 	BodyStallTimeout = time.Minute
 	// BufferedBodyTimeout bounds the time to receive a body that is held in memory.
 	BufferedBodyTimeout = 2 * time.Minute
+	// HTTP2WindowSize is the flow-control window of a stream. A client can make the server buffer that much of a body
+	// before a front end reads any.
+	HTTP2WindowSize = 1 << 20
 )
 
 // WrapBody returns the body of r. A read fails with access.ErrIncompleteBody if the body is truncated or

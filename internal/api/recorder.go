@@ -9,6 +9,25 @@ const RequestIDHeader = "X-Request-Id"
 type Recorder interface {
 	RecordOperation(name string)
 	RecordError(err error)
+	RecordCall(summary CallSummary)
+}
+
+// StatusClientClosed labels a request that failed after its client disconnected, as in nginx.
+const StatusClientClosed = 499
+
+// CallSummary replaces what the URL, the method and the status of other requests say about a gRPC call.
+type CallSummary struct {
+	// Path is that of the file or the prefix, and Status that of the same failure in the native API. Both may be zero.
+	Path   string
+	Status int
+	IsRead bool
+}
+
+// RecordCall attaches summary to the request's metrics and log record.
+func RecordCall(w http.ResponseWriter, summary CallSummary) {
+	if recorder, ok := w.(Recorder); ok {
+		recorder.RecordCall(summary)
+	}
 }
 
 // RecordOperation labels the request's metrics with name, which must come from a fixed set. The

@@ -17,6 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/api/native"
 	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/api/reapi"
 	"github.com/wutong-build/dedupvol/internal/api/registry"
 	"github.com/wutong-build/dedupvol/internal/api/s3"
 	"github.com/wutong-build/dedupvol/internal/api/statuspage"
@@ -70,6 +71,7 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 	return gateway.New(gateway.Config{
 		Native:      native.NewHandler(gate),
 		OCI:         images,
+		REAPI:       reapi.NewHandler(gate),
 		S3:          s3.NewHandler(s3Config),
 		Admin:       administration,
 		StatusPage:  statuspage.NewHandler(gate),

@@ -11,12 +11,16 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
-	"github.com/wutong-build/dedupvol/internal/api/gateway"
 )
 
-// maxHTTP2FrameSize is the protocol's default. A connection keeps a buffer of its largest frame, even
-// while it is idle.
-const maxHTTP2FrameSize = 16 << 10
+const (
+	// maxHTTP2FrameSize is the protocol's default. A connection keeps a buffer of its largest frame, even
+	// while it is idle.
+	maxHTTP2FrameSize = 16 << 10
+	// http2ConnectionWindowSize lets the uploads of a connection continue while 31 others wait with full windows, as they
+	// do for a claim. Admission accounts for the window of each stream.
+	http2ConnectionWindowSize = 32 * api.HTTP2WindowSize
+)
 
 // clientServer is the server of the client port.
 type clientServer struct {
@@ -42,9 +46,14 @@ func newClientServer(
 		drainer.recordState(conn, state)
 	}
 	handler = limitStalls(batchResponses(handler), api.BodyStallTimeout)
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(tlsConfig == nil) // for gRPC
 	return &clientServer{listener: listener, drainer: drainer, served: make(chan struct{}), Server: &http.Server{
 		Handler:           connections.trackRequests(drainer.refuseReuse(lingerAfterBodies(handler))),
 		TLSConfig:         tlsConfig,
+		Protocols:         &protocols,
 		ConnState:         recordState,
 		ConnContext:       newConnContext,
 		ReadHeaderTimeout: headerTimeout,
@@ -53,8 +62,8 @@ func newClientServer(
 		HTTP2: &http.HTTP2Config{
 			WriteByteTimeout:              api.BodyStallTimeout,
 			MaxReadFrameSize:              maxHTTP2FrameSize,
-			MaxReceiveBufferPerConnection: gateway.HTTP2WindowSize,
-			MaxReceiveBufferPerStream:     gateway.HTTP2WindowSize,
+			MaxReceiveBufferPerConnection: http2ConnectionWindowSize,
+			MaxReceiveBufferPerStream:     api.HTTP2WindowSize,
 		},
 		ErrorLog: slog.NewLogLogger(config.Node.Logger.Handler(), slog.LevelWarn),
 	}}

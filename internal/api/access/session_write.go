@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"io"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -23,6 +24,14 @@ func (s *Session) Put(ctx context.Context, request volume.PutRequest) (volume.Sa
 	result, err := s.gate.volume.Put(ctx, request)
 	result.Deduplicated = result.Deduplicated && mayLink
 	return result, err
+}
+
+// ClaimPath requires the write grant, and the read grant, because a wait reveals an upload.
+func (s *Session) ClaimPath(ctx context.Context, path core.Path, body *io.Reader) (release func(), _ error) {
+	if err := s.Authorize(auth.Read|auth.Write, path); err != nil {
+		return nil, err
+	}
+	return s.gate.volume.ClaimPath(ctx, path, body)
 }
 
 // PutAll is Put for each of requests.

@@ -21,6 +21,9 @@ type Volume interface {
 	FileSource
 	// Put saves a body.
 	Put(ctx context.Context, request volume.PutRequest) (volume.SaveResult, error)
+	// ClaimPath waits while another caller uploads to path, and then holds the claim until release, as long as *body
+	// is read at a sufficient rate.
+	ClaimPath(ctx context.Context, path core.Path, body *io.Reader) (release func(), _ error)
 	// Link saves stored content by hash. A miss is core.ErrContentMissing.
 	Link(ctx context.Context, request volume.LinkRequest) (volume.SaveResult, error)
 	// Copy links the content of source at the target that chooseTarget returns, and moves no

@@ -5,15 +5,14 @@ import (
 	"net/http"
 	"runtime"
 
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/reapi"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 const (
 	// DefaultMaxRequests is the default of Limits.MaxRequests.
 	DefaultMaxRequests = 2048
-	// HTTP2WindowSize is the flow-control window that the server must use. A client can make it buffer
-	// that much of a body before a front end reads any.
-	HTTP2WindowSize = 1 << 20
 	// headerFieldCost is the memory of a parsed header field beyond its text.
 	headerFieldCost = 96
 	// maxScrapeCount bounds the responses of /-/metrics, which needs no token and so takes no slot.
@@ -58,10 +57,10 @@ func estimateOverhead(r *http.Request) int64 {
 		}
 	}
 	switch {
-	case r.ProtoMajor == 1:
+	case r.ProtoMajor == 1, reapi.IsCall(r): // A call declares no length, and its front end accounts for the window.
 		return int64(byteCount)
 	case r.ContentLength < 0:
-		return int64(byteCount) + HTTP2WindowSize
+		return int64(byteCount) + api.HTTP2WindowSize
 	}
-	return int64(byteCount) + min(r.ContentLength, HTTP2WindowSize)
+	return int64(byteCount) + min(r.ContentLength, api.HTTP2WindowSize)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/reapi"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
@@ -31,6 +32,7 @@ type Config struct {
 	Admin      http.Handler // the rest of /v1/
 	OCI        http.Handler // /v2/
 	StatusPage http.Handler // /-/ui
+	REAPI      http.Handler // gRPC calls
 	S3         http.Handler // every path outside /v1/, /v2/ and /-/
 	// CheckReady answers /-/ready. Clients call it while they wait, so it must be cheap.
 	CheckReady func(context.Context) error
@@ -127,6 +129,8 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (g *gateway) selectFrontEnd(r *http.Request) (name string, handler http.Handler) {
 	switch path := r.URL.Path; {
+	case reapi.IsCall(r):
+		return "reapi", g.REAPI
 	case path == "/" && r.URL.RawQuery == "" && r.Header["Authorization"] == nil &&
 		strings.Contains(r.Header.Get("Accept"), "text/html"):
 		return "ui", http.RedirectHandler("/-/ui", http.StatusFound)
@@ -151,11 +155,11 @@ func isUnder(path, route string) bool {
 }
 
 func (g *gateway) observeTraffic(frontEnd string, record *recorder, duration time.Duration) {
-	if g.Traffic != nil && (frontEnd == "native" || frontEnd == "s3" || frontEnd == "oci") {
+	if g.Traffic != nil && (frontEnd == "native" || frontEnd == "s3" || frontEnd == "oci" || frontEnd == "reapi") {
 		method, path := record.request.Method, record.request.URL.Path
 		request := traffic.Request{
 			IsRead: method == http.MethodGet || method == http.MethodHead || path == wire.PackedReadRoute ||
-				path == wire.TreeReadRoute,
+				path == wire.TreeReadRoute || record.call.IsRead,
 			IsError:   record.status >= http.StatusInternalServerError || record.status == http.StatusTooManyRequests,
 			ByteCount: record.body.byteCount.Load() + record.sentBytes, Latency: duration,
 		}

@@ -73,7 +73,7 @@ func (g *gateway) buildLogEntry(record *recorder) *logEntry {
 	entry := &logEntry{
 		Time: record.start.UTC(), RequestID: record.Header().Get(api.RequestIDHeader), Client: r.RemoteAddr,
 		FrontEnd: record.frontEnd, Operation: record.operation, Method: truncateText(r.Method, maxMethodLength),
-		Path: getLoggedPath(r), Status: record.status, Microseconds: record.duration.Microseconds(),
+		Path: cmp.Or(record.call.Path, getLoggedPath(r)), Status: record.status, Microseconds: record.duration.Microseconds(),
 		ReceivedBytes: record.body.byteCount.Load(), SentBytes: record.sentBytes,
 		Steps: make(timings, 0, expectedTimingCount), Peers: make(timings, 0, expectedTimingCount),
 	}

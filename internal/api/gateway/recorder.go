@@ -16,9 +16,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 )
 
-// statusClientClosed labels a request that failed after its client disconnected, as in nginx.
-const statusClientClosed = 499
-
 // writeTimeoutPerByte lets a client read as slowly as 5 kB/s.
 const writeTimeoutPerByte = 200 * time.Microsecond
 
@@ -45,6 +42,7 @@ type recorder struct {
 	err       error
 	start     time.Time
 	trace     *tracing.Trace
+	call      api.CallSummary
 	// frontEnd and duration are set when the request has ended.
 	frontEnd string
 	duration time.Duration
@@ -78,6 +76,12 @@ func newRecorder(w http.ResponseWriter, r *http.Request, controller *admission.C
 
 func (r *recorder) RecordOperation(name string) { r.operation = name }
 func (r *recorder) RecordError(err error)       { r.err = err }
+
+func (r *recorder) RecordCall(summary api.CallSummary) {
+	if r.call = summary; summary.Status != 0 {
+		r.recordStatus(summary.Status)
+	}
+}
 
 // Unwrap serves http.ResponseController.
 func (r *recorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
@@ -128,7 +132,7 @@ func (r *recorder) AbortTransfer() {
 func (r *recorder) recordStatus(status int) {
 	r.status = status
 	if status >= http.StatusInternalServerError && r.request.Context().Err() != nil {
-		r.status = statusClientClosed
+		r.status = api.StatusClientClosed
 	}
 }
 

@@ -70,7 +70,7 @@ func (g *gateway) classifyRequest(record *recorder) *logClass {
 		return g.classes.slow
 	case record.err == nil:
 		return nil
-	case status == http.StatusNotFound, status == http.StatusPreconditionFailed, status == statusClientClosed,
+	case status == http.StatusNotFound, status == http.StatusPreconditionFailed, status == api.StatusClientClosed,
 		status == http.StatusPreconditionRequired,
 		status == http.StatusUnauthorized && record.request.Header["Authorization"] == nil:
 		return g.classes.routine // cache misses, canceled hedges and login challenges

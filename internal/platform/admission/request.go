@@ -36,9 +36,11 @@ type Request struct {
 	held    amounts
 	// overheadBytes is occupied already, and is not reserved.
 	overheadBytes int64
-	waitCount     int
-	responseHeld  amounts // the part of held that KeepForResponse has moved here
-	isFinished    bool
+	// unreadBytes counts only while the request waits.
+	unreadBytes  int64
+	waitCount    int
+	responseHeld amounts // the part of held that KeepForResponse has moved here
+	isFinished   bool
 	// countedElement is in concurrencyLimit.counted since countedAt, or nil.
 	countedElement *list.Element
 	countedAt      time.Time
@@ -77,6 +79,16 @@ func Admit(ctx context.Context, accountName string) error {
 	_, err := r.acquireMemory(ctx, r.overheadBytes, r.overheadBytes <= maxSmallBytes)
 	r.overheadBytes = 0
 	return err
+}
+
+// SetUnreadBytes states how much the client of the request in ctx can make the node buffer while the request waits. It
+// suits a request that otherwise reads its body at once, and so needs no reservation for that.
+func SetUnreadBytes(ctx context.Context, byteCount int64) {
+	if r := getRequest(ctx); r != nil {
+		r.controller.mu.Lock()
+		defer r.controller.mu.Unlock()
+		r.unreadBytes = byteCount
+	}
 }
 
 // GetAccountName returns the name under which the request in ctx was admitted, or an empty string.
@@ -193,7 +205,7 @@ func (r *Request) release(released amounts) {
 func (r *Request) beginWait() error {
 	r.waitCount++
 	isCounted := r.waitCount > 1 || r.tryAcquire(waitingRequests, 1)
-	uncharged := requestBytes + r.overheadBytes + r.held[memory] - r.held[waitingMemory]
+	uncharged := requestBytes + r.overheadBytes + r.unreadBytes + r.held[memory] - r.held[waitingMemory]
 	if !isCounted || uncharged > 0 && !r.tryAcquire(waitingMemory, uncharged) {
 		r.endWait()
 		return errQueueFull

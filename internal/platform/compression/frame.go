@@ -15,6 +15,12 @@ const (
 	lastBlockFlag    = 1
 )
 
+// NewEmptyFrame returns a zstd frame without content.
+func NewEmptyFrame() []byte {
+	header := append(binary.LittleEndian.AppendUint32(nil, frameMagic), frameDescriptor)
+	return append(binary.LittleEndian.AppendUint32(header, 0), lastBlockFlag, 0, 0)
+}
+
 // FrameRawBlock returns parts whose concatenation is a zstd frame that holds data, which must not be
 // empty. It neither compresses nor copies data, which the library's encoder would.
 func FrameRawBlock(data []byte) (parts [][]byte) {
