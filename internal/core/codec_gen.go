@@ -1179,8 +1179,8 @@ func (z *MD5) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendString(o, z.Address)
 	o = msgp.AppendString(o, z.Endpoint)
@@ -1199,6 +1199,8 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Space.DataFreeBytes)
 	o = msgp.AppendInt64(o, z.Space.DiskFreeBytes)
 	o = msgp.AppendBool(o, z.Space.IsReserveLow)
+	o = msgp.AppendInt64(o, int64(z.RepairDeferredUntil))
+	o = msgp.AppendInt64(o, int64(z.MaintenanceUntil))
 	return
 }
 
@@ -1369,6 +1371,30 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 int64
+			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RepairDeferredUntil")
+				return
+			}
+			z.RepairDeferredUntil = Timestamp(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 int64
+			zb0007, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaintenanceUntil")
+				return
+			}
+			z.MaintenanceUntil = Timestamp(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1383,7 +1409,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.Endpoint) + msgp.StringPrefixSize + len(z.Host) + msgp.StringPrefixSize + len(z.Zone) + msgp.Uint8Size + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.BootID) + msgp.StringPrefixSize + len(z.DefaultHost) + msgp.BoolSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 3 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.Endpoint) + msgp.StringPrefixSize + len(z.Host) + msgp.StringPrefixSize + len(z.Zone) + msgp.Uint8Size + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.BootID) + msgp.StringPrefixSize + len(z.DefaultHost) + msgp.BoolSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

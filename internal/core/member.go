@@ -58,6 +58,9 @@ type Member struct {
 	HasDisks bool
 	// Space is as coarse as FreeBytes.
 	Space Space
+	// RepairDeferredUntil is set while a dead node may still return in time to spare a repair, and MaintenanceUntil while
+	// an operator's announcement holds. The control leader clears both, so only their presence matters elsewhere.
+	RepairDeferredUntil, MaintenanceUntil Timestamp
 }
 
 // AcceptsReplicas reports whether new blobs and shard replicas may be placed on m.
@@ -65,6 +68,12 @@ func (m *Member) AcceptsReplicas() bool { return m.Role == Active && m.Liveness 
 
 // NeedsReplacement reports whether the replicas on m must be recreated elsewhere.
 func (m *Member) NeedsReplacement() bool { return m.Role != Active || m.Liveness == Dead }
+
+// IsAwaited reports whether m is dead, and the repair of its content may wait unless that is endangered.
+func (m *Member) IsAwaited() bool {
+	hasDeadline := m.RepairDeferredUntil != 0 || m.MaintenanceUntil != 0
+	return hasDeadline && m.Liveness == Dead && m.Role == Active && !m.IsDisplaced()
+}
 
 // IsDisplaced reports whether a new node has taken the address of m. The disk of m may have been
 // emptied, or be intact elsewhere, so m is dead but not removed.

@@ -59,6 +59,7 @@ type Config struct {
 
 	EpochInterval   time.Duration
 	DeadTimeout     time.Duration
+	RepairDelay     time.Duration
 	HeartbeatFanout int
 	Balance         balance.Thresholds
 

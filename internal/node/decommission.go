@@ -56,6 +56,11 @@ func (n *Node) RemoveMember(ctx context.Context, id core.NodeID) error {
 	if member.Role == core.Removed {
 		return n.banFormerMember(ctx, id)
 	}
+	if member.IsAwaited() { // The operator does not expect its return.
+		if err := n.Control.EndDeferral(ctx, id); err != nil {
+			return err
+		}
+	}
 	if err := n.checkRemovable(ctx, id); err != nil {
 		return err
 	}

@@ -135,7 +135,7 @@ func (n *Node) openControl() error {
 	n.Router = routing.NewRouter(n.Endpoint, shards)
 	n.Control = control.NewService(control.Config{
 		Mirror: n.Mirror, Router: n.Router, JoinAddresses: c.JoinAddresses,
-		DeadTimeout: c.DeadTimeout, Logger: c.Logger,
+		DeadTimeout: c.DeadTimeout, RepairDelay: c.RepairDelay, Logger: c.Logger,
 		Self: core.Member{
 			ID: stored.Node, Address: c.Address, Endpoint: c.Endpoint,
 			Host: c.Host, Zone: c.Zone, BootID: c.BootID, DefaultHost: c.DefaultHost,

@@ -62,6 +62,8 @@ func (w metricWriter) writeNode(local *node.Node) {
 	repairs := &local.Repairer.Progress
 	w.writeGauge("node_repairs_queued", "Contents that await a repair which the node directs.",
 		repairs.QueuedCount.Load(), nil)
+	w.writeGauge("node_repairs_deferred", "Contents whose repair waits for the return of a host.",
+		repairs.DeferredCount.Load(), nil)
 	w.writeCounter("node_repair_copied_bytes", "Bytes that those repairs have copied.", repairs.CopiedBytes.Load())
 	w.writeCounter("node_repairs_without_source", "Repair attempts that found every replica missing or corrupt.",
 		repairs.SourcelessCount.Load())

@@ -86,6 +86,8 @@ func NewHandler(config Config) *Handler {
 		"PUT /v1/nodes/{id}/drain":    withNodeID(config.Operations.DrainMember),
 		"DELETE /v1/nodes/{id}/drain": withNodeID(h.cancelDrain),
 		"DELETE /v1/nodes/{id}":       withNodeID(config.Operations.RemoveMember),
+		"PUT /v1/maintenance":         h.startMaintenance,
+		"DELETE /v1/maintenance":      h.cancelMaintenance,
 		"POST /v1/recovery":           h.forceRecovery,
 		"POST /v1/reclamation/resume": h.resumeReclamation,
 		"GET /v1/upgrade":             h.getUpgrade,

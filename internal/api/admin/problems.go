@@ -30,6 +30,7 @@ func (b *statusBuilder) diagnoseProblems() {
 	b.diagnoseContent()
 	b.diagnosePlacement()
 	b.diagnoseLinks()
+	b.diagnoseMaintenance()
 	hosts := map[string]bool{}
 	for _, node := range b.Nodes {
 		if !slices.Contains(silentZones, node.Zone) {
@@ -157,11 +158,12 @@ func (b *statusBuilder) diagnoseNode(node *schema.Node) {
 			"restart it with the release that the other nodes run")
 	}
 	switch {
+	case isInMaintenance(node) && !isAlive(node):
 	case node.Liveness == core.Dead.String() && node.Address == "":
 		b.addProblem("node_dead", name+" has lost its address to another node, and other hosts take over its data",
 			"it is removed automatically once its data is copied; if its disk is intact, start it")
 	case node.Liveness == core.Dead.String():
-		b.addProblem("node_dead", name+" is dead, and other hosts take over its data",
+		b.addProblem("node_dead", name+" is dead, and other hosts take over its data"+describeDeferral(node),
 			fmt.Sprintf("restart it, or run `dedupvol node remove %s` once its data is copied", node.ID))
 	case !isAlive(node):
 		b.addProblem("node_unreachable", name+" does not answer",

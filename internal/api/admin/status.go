@@ -175,9 +175,13 @@ func (b *statusBuilder) addMember(member core.Member, isSilent bool) {
 }
 
 func describeMember(member core.Member) *schema.Node {
+	if !member.IsAwaited() {
+		member.RepairDeferredUntil = 0
+	}
 	return &schema.Node{
 		ID: member.ID.String(), Host: member.Host, Zone: member.Zone, Address: member.Address, URL: member.Endpoint,
 		Liveness: member.Liveness.String(), Role: member.Role.String(), IsSlow: member.IsSlow,
+		MaintenanceUntil: describeDeadline(member.MaintenanceUntil), RepairDeferredUntil: describeDeadline(member.RepairDeferredUntil),
 	}
 }
 
@@ -211,6 +215,7 @@ func (b *statusBuilder) addReport(report *control.Report, shards *routing.Map) {
 	b.certificateErrors[node.ID] = usage.CertificateError
 	b.ReclaimableBytes += usage.ReclaimableBytes
 	b.RepairQueuedCount += usage.RepairQueuedCount
+	b.RepairDeferredCount += usage.RepairDeferredCount
 	b.RepairCopiedBytes += usage.RepairCopiedBytes
 	b.ReclamationSuspended = b.ReclamationSuspended || report.IsReclaimSuspended
 	for _, replica := range report.Replicas {

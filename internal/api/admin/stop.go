@@ -19,9 +19,12 @@ const (
 	acquisitionTimeout = 10 * time.Second
 )
 
-// checkStop answers whether all shards and content stay available without the nodes in the query parameter "node".
+// checkStop answers whether all shards and content stay available without the nodes of selectMembers.
 func (h *Handler) checkStop(r *http.Request) (any, error) {
-	stopping, err := h.parseMembers("node", r.URL.Query()["node"])
+	if err := checkParameters(r, "node", "host", "zone"); err != nil {
+		return nil, err
+	}
+	stopping, err := h.selectMembers(r)
 	if err != nil {
 		return nil, err
 	}

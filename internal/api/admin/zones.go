@@ -53,7 +53,8 @@ func (b *statusBuilder) diagnoseZones() (silentZones []string) {
 	nodesByZone := b.groupNodesByZone()
 	for _, zone := range slices.Sorted(maps.Keys(nodesByZone)) {
 		nodes := nodesByZone[zone]
-		if len(nodes) < 2 || len(nodesByZone) < 2 || slices.ContainsFunc(nodes, isAlive) {
+		isUnannounced := slices.ContainsFunc(nodes, func(node *schema.Node) bool { return !isInMaintenance(node) })
+		if len(nodes) < 2 || len(nodesByZone) < 2 || slices.ContainsFunc(nodes, isAlive) || !isUnannounced {
 			continue
 		}
 		message := fmt.Sprintf("zone %q is down: none of its %d nodes answers", zone, len(nodes))

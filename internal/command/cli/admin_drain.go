@@ -14,12 +14,14 @@ import (
 // drainableKind describes nodes or disks, which have the same commands to drain and remove them.
 type drainableKind struct {
 	noun, argumentHelp string
+	// hasZones means that --zone can take the place of the arguments.
+	hasZones bool
 	// resolveRoutes returns the route of each item that the arguments name. A route ends with the item's ID.
 	resolveRoutes func(context.Context, *cli.Command) ([]string, error)
 }
 
 func (k drainableKind) newDrainCommand() *cli.Command {
-	return &cli.Command{
+	drain := &cli.Command{
 		Name: "drain", Usage: "move all data off " + k.noun + "s",
 		ArgsUsage: strings.ToUpper(k.noun) + "...", Description: k.argumentHelp,
 		Flags: []cli.Flag{&cli.BoolFlag{Name: "cancel", Usage: "let the " + k.noun + "s take data again"}},
@@ -31,6 +33,10 @@ func (k drainableKind) newDrainCommand() *cli.Command {
 			return k.changeRoles(ctx, command, http.MethodPut, "/drain", result)
 		},
 	}
+	if k.hasZones {
+		drain.ArgsUsage, drain.Flags = "["+drain.ArgsUsage+"]", append(drain.Flags, newZoneFlag())
+	}
+	return drain
 }
 
 func (k drainableKind) newRemoveCommand(usage string) *cli.Command {

@@ -18,16 +18,21 @@ import (
 const nodeArgumentHelp = "NODE is a node ID, a peer address, or a host name for all nodes on that host."
 
 func newNodeCommand() *cli.Command {
-	nodes := drainableKind{noun: "node", argumentHelp: nodeArgumentHelp, resolveRoutes: resolveNodeRoutes}
+	nodes := drainableKind{noun: "node", argumentHelp: nodeArgumentHelp, hasZones: true, resolveRoutes: resolveNodeRoutes}
 	return &cli.Command{
-		Name: "node", Usage: "list, drain and remove nodes, and check whether they can stop",
+		Name: "node", Usage: "list, drain and remove nodes, and prepare their maintenance",
 		Commands: []*cli.Command{
 			newListingCommand("list the nodes", "/v1/nodes", printNodes),
 			newOKToStopCommand(),
+			newMaintenanceCommand(),
 			nodes.newDrainCommand(),
 			nodes.newRemoveCommand("permanently remove drained or dead nodes"),
 		},
 	}
+}
+
+func newZoneFlag() cli.Flag {
+	return &cli.StringSliceFlag{Name: "zone", Usage: "all nodes of the zone `NAME`; can be repeated"}
 }
 
 func printNodes(w io.Writer, list *schema.NodeList) {
@@ -35,6 +40,9 @@ func printNodes(w io.Writer, list *schema.NodeList) {
 	for _, n := range list.Nodes {
 		if n.IsSlow {
 			n.Liveness += ",slow"
+		}
+		if !n.MaintenanceUntil.IsZero() {
+			n.Role += ",maintenance"
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\n",
 			n.ID, n.Host, cmp.Or(n.Zone, "-"), n.Address, n.Liveness, n.Role,
@@ -51,8 +59,12 @@ func resolveNodeRoutes(ctx context.Context, command *cli.Command) (routes []stri
 	return routes, err
 }
 
-// resolveNodes returns the IDs of the nodes that the arguments name.
+// resolveNodes returns the IDs of the nodes that the arguments and --zone name.
 func resolveNodes(ctx context.Context, command *cli.Command) ([]string, error) {
+	zones := command.StringSlice("zone")
+	if command.NArg()+len(zones) == 0 {
+		return nil, fmt.Errorf("wrong argument count 0 without --zone; usage: %s [options] %s", command.FullName(), command.ArgsUsage)
+	}
 	var list schema.NodeList
 	// A removal can be repeated, so its arguments may name former members.
 	target := "/v1/nodes?removed=" + strconv.FormatBool(command.Name == "remove" || command.Name == "declare-lost")
@@ -73,6 +85,17 @@ func resolveNodes(ctx context.Context, command *cli.Command) ([]string, error) {
 			return nil, fmt.Errorf("no node has the ID, peer address or host name %q; see `dedupvol node ls`", name)
 		}
 		ids = append(ids, matches...)
+	}
+	for _, zone := range zones {
+		previousCount := len(ids)
+		for _, node := range list.Nodes {
+			if zone != "" && node.Zone == zone {
+				ids = append(ids, node.ID)
+			}
+		}
+		if len(ids) == previousCount {
+			return nil, fmt.Errorf("no node is in zone %q; see `dedupvol node ls`", zone)
+		}
 	}
 	return ids, nil
 }

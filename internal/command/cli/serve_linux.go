@@ -78,6 +78,8 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 				"period of the logical clock that paces clean-up"),
 			newDurationSetting("dead-timeout", control.DefaultDeadTimeout, time.Second, &n.DeadTimeout,
 				"silence after which a node's replicas are replaced"),
+			newDurationSetting("repair-delay", control.DefaultRepairDelay, time.Second, &n.RepairDelay,
+				"silence after which a node's content is repaired even if it still tolerates two failures"),
 			newDurationSetting("audit-interval", 24*time.Hour, time.Second, &n.Maintenance.AuditInterval,
 				"mean time between audits of confirmed refs and blobs"),
 			newDurationSetting("shutdown-delay", 0, 0, &config.ShutdownDelay,

@@ -17,6 +17,8 @@ var reportThreshold = streak.Threshold{MinCount: 3, MinDuration: 20 * time.Secon
 type Progress struct {
 	// QueuedCount is the number of entries in the current passes that are not yet repaired.
 	QueuedCount atomic.Int64
+	// DeferredCount is the number of entries whose repair waits for the return of a dead node.
+	DeferredCount atomic.Int64
 	// DegradedShardCount is the number of led shards with content that lists a dead or removed node.
 	DegradedShardCount atomic.Int64
 	// The other fields are totals since the node started.

@@ -12,7 +12,7 @@ import (
 const (
 	// When more than massFailureHosts hosts and more than a quarter of all hosts are silent, the
 	// cause is more likely the network or the power than the disks, and copying their data would
-	// overload the rest. The dead timeout is then massFailureFactor times as long.
+	// overload the rest. The dead timeout is then massFailureFactor times as long, and outlasts a member's maintenance.
 	massFailureHosts  = 2
 	massFailureFactor = 10
 	// freeSpaceSteps makes a change of free space worth recording once it exceeds that fraction.
@@ -151,8 +151,8 @@ func (d *detector) listUpdates(members []core.Member, now time.Time) []core.Memb
 			silentHosts[member.Host] = true
 		}
 	}
-	deadTimeout := d.deadTimeout
-	if len(silentHosts) > max(massFailureHosts, len(hosts)/4) {
+	deadTimeout, isMassFailure := d.deadTimeout, len(silentHosts) > max(massFailureHosts, len(hosts)/4)
+	if isMassFailure {
 		deadTimeout *= massFailureFactor
 	}
 
@@ -161,12 +161,12 @@ func (d *detector) listUpdates(members []core.Member, now time.Time) []core.Memb
 		updated := member
 		switch last, total := d.heartbeats[member.ID], measureSilence(member); {
 		case member.IsDisplaced(): // only a registration revives it
-		case total >= deadTimeout:
+		case total >= deadTimeout && (!isMassFailure || member.MaintenanceUntil == 0):
 			updated.Liveness = core.Dead
 		case total >= d.suspectTimeout:
 			updated.Liveness = core.Suspect
 		case last.getAge(now) < d.suspectTimeout:
-			updated.Liveness = last.report.getLiveness()
+			updated.Liveness, updated.RepairDeferredUntil = last.report.getLiveness(), 0
 			if usage := &last.report.Usage; hasSpaceChanged(&member, usage) {
 				updated.CapacityBytes, updated.FreeBytes = usage.CapacityBytes, usage.FreeBytes
 				updated.Space = usage.Space

@@ -238,6 +238,8 @@ type Usage struct {
 	HasConfinedContent bool
 	// EncodingBacklogSeconds is repair.Repairer.GetBacklogAge. It is set from core.Version5.
 	EncodingBacklogSeconds int64
+	// RepairDeferredCount is repair.Progress.DeferredCount, which is zero before core.Version5.
+	RepairDeferredCount int64
 }
 
 // ReplicaReport describes one shard replica.

@@ -53,6 +53,7 @@ func (s *Service) detectFailures(ctx context.Context, leader *multiraft.Leader) 
 			if err := s.storeSilences(ctx, leader, silences); err != nil {
 				leader.LogFailure(ctx, "record silences", err)
 			} else if len(updates) > 0 {
+				s.deferRepairs(ctx, leader, updates, silences)
 				leader.LogFailure(ctx, "record liveness", s.recordHealth(ctx, updates))
 			} else if len(silences) == 0 && !slices.ContainsFunc(current.presentMembers, isOverdue) {
 				settledSubtree, settledView = received, current

@@ -46,6 +46,8 @@ func (s *Service) NewMachine(tasks ...multiraft.Task) multiraft.HostedMachine {
 	handleCommand(machine, setHealthCommand, applySetHealth)
 	handleCommand(machine, setSilencesCommand, applySetSilences)
 	handleCommand(machine, setSlowCommand, applySetSlow)
+	handleCommand(machine, setMaintenanceCommand, applySetMaintenance)
+	handleCommand(machine, clearDeadlinesCommand, applyClearDeadlines)
 	handleCommand(machine, setRoleCommand, applySetRole)
 	handleCommand(machine, declareLostCommand, applyDeclareLost)
 	handleCommand(machine, resumeCommand, applyResume)
@@ -65,7 +67,8 @@ func (s *Service) NewMachine(tasks ...multiraft.Task) multiraft.HostedMachine {
 	leaderQuery.Handle(machine, func(context.Context, *fsm.Reader, shard.Key, *codec.Empty) (Identity, error) {
 		return s.getIdentity(), nil
 	})
-	return multiraft.HostedMachine{Machine: machine, Tasks: append(tasks, s.runLeader, s.callSilentMembers, s.sweepTokens)}
+	tasks = append(tasks, s.runLeader, s.callSilentMembers, s.sweepTokens, s.expireDeadlines)
+	return multiraft.HostedMachine{Machine: machine, Tasks: tasks}
 }
 
 func handleCommand[Request any](
@@ -86,6 +89,7 @@ func applyRegister(tx *fsm.Transaction, member *core.Member) error {
 func applyRegisterFormat3(tx *fsm.Transaction, member *core.Member) error {
 	return putMember(tx, member, func(displaced record) {
 		displaced.Member.Address, displaced.Member.Liveness = "", core.Dead
+		displaced.Member.RepairDeferredUntil, displaced.Member.MaintenanceUntil = 0, 0
 		putRecord(tx, displaced)
 	})
 }
@@ -103,7 +107,7 @@ func putMember(tx *fsm.Transaction, member *core.Member, displace func(record)) 
 	}
 	var predecessors []*record
 	if existing.Member != nil && existing.Member.Role != core.Removed {
-		member.Role = existing.Member.Role
+		member.Role, member.MaintenanceUntil = existing.Member.Role, existing.Member.MaintenanceUntil
 	}
 	if existing.Member == nil || existing.Member.Role == core.Removed || existing.Member.IsDisplaced() {
 		for other := range scanRecords(&tx.Reader, makeNameRow(memberPrefix)) {
@@ -139,6 +143,7 @@ func removeMember(tx *fsm.Transaction, removed record, reason departure) {
 		reason = max(reason, removedByOperator) // the index refuses its blobs, so it must not return
 	}
 	removed.Member.Role, removed.Member.Liveness = core.Removed, core.Dead
+	removed.Member.RepairDeferredUntil, removed.Member.MaintenanceUntil = 0, 0
 	removed.Departure = max(removed.Departure, reason)
 	putRecord(tx, removed)
 }
@@ -147,7 +152,9 @@ func applySetHealth(tx *fsm.Transaction, updates *memberList) error {
 	for _, update := range updates.Members {
 		stored := getRecord(tx, formatMemberName(update.ID))
 		if member := stored.Member; member != nil && member.Role != core.Removed && !member.IsDisplaced() {
-			member.Liveness = update.Liveness
+			if member.Liveness != update.Liveness {
+				member.Liveness, member.RepairDeferredUntil = update.Liveness, update.RepairDeferredUntil
+			}
 			member.CapacityBytes = update.CapacityBytes
 			member.FreeBytes = update.FreeBytes
 			member.Space = update.Space

@@ -55,6 +55,8 @@ type Config struct {
 	JoinAddresses []string
 	// DeadTimeout is the silence after which this node, as the control leader, marks a member dead.
 	DeadTimeout time.Duration
+	// RepairDelay is the silence until which it lets the repair of content with a margin wait.
+	RepairDelay time.Duration
 	// HeartbeatFanout is the number of children of a node in the heartbeat tree (8).
 	HeartbeatFanout int
 	// AdoptCluster durably makes the node part of a peer's cluster, or fails if it is part of another.
@@ -110,6 +112,7 @@ type Service struct {
 // NewService returns a Service and registers its handlers.
 func NewService(config Config) *Service {
 	config.DeadTimeout = cmp.Or(config.DeadTimeout, DefaultDeadTimeout)
+	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
 	config.HeartbeatFanout = cmp.Or(config.HeartbeatFanout, defaultHeartbeatFanout)
 	suspectTimeout := min(config.DeadTimeout, maxSuspectTimeout)
 	s := &Service{

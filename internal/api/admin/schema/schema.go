@@ -26,6 +26,8 @@ type Status struct {
 	RepairCopiedBytes    int64 `json:"repair_copied_bytes"`
 	ReclamationSuspended bool  `json:"reclamation_suspended"`
 	Redundancy
+	// RepairDeferredCount is the number of contents whose repair waits for the return of a host.
+	RepairDeferredCount int64 `json:"repair_deferred_count"`
 	// UncompressedBytes is what PhysicalBytes would be without compression.
 	UncompressedBytes int64 `json:"uncompressed_bytes"`
 	// CompressionQueuedCount is the number of blobs that await compression in the background.
@@ -77,6 +79,10 @@ type Node struct {
 	LeaderCount      int      `json:"leader_count"`
 	Disks            []Disk   `json:"disks,omitempty"`
 	Load             NodeLoad `json:"load,omitzero"`
+	// MaintenanceUntil is the end of an announced maintenance.
+	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
+	// RepairDeferredUntil is when the repair of a dead node extends to the content that tolerates two failures.
+	RepairDeferredUntil time.Time `json:"repair_deferred_until,omitzero"`
 }
 
 // Shard describes one shard. Its members are node IDs.

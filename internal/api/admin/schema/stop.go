@@ -1,5 +1,17 @@
 package schema
 
+import (
+	"time"
+)
+
+// Maintenance is the response to PUT and DELETE /v1/maintenance.
+type Maintenance struct {
+	// Nodes has the IDs of the selected nodes.
+	Nodes []string `json:"nodes"`
+	// Until is absent after a DELETE.
+	Until time.Time `json:"until,omitzero"`
+}
+
 // StopCheck is the response to GET /v1/nodes/ok-to-stop.
 type StopCheck struct {
 	// IsOK means that UnavailableShards and UnreadableContent are empty.

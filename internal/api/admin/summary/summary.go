@@ -18,7 +18,7 @@ import (
 
 // ListFigures returns the figures of status in display order. It ignores status.Summary.
 func ListFigures(status *schema.Status) []schema.Figure {
-	figures := slices.Concat(listSpaceFigures(status), listRetentionFigures(status.InactiveRules),
+	figures := slices.Concat(listSpaceFigures(status), listRetentionFigures(status.InactiveRules), listMaintenanceFigures(status.Nodes),
 		[]schema.Figure{describeTolerance(&status.Redundancy)}, listZoneFigures(&status.Redundancy))
 	return append(figures, describeScheme(&status.Redundancy),
 		schema.Figure{
@@ -27,7 +27,7 @@ func ListFigures(status *schema.Status) []schema.Figure {
 		},
 		schema.Figure{
 			Name: "repair", Label: "Repair", Value: formatQueue(status.RepairQueuedCount),
-			Note: formatSize(status.RepairCopiedBytes) + " copied since the nodes started",
+			Note: formatSize(status.RepairCopiedBytes) + " copied since the nodes started" + formatDeferredCount(status.RepairDeferredCount),
 		},
 		describeVersions(status))
 }

@@ -13,11 +13,13 @@ const HIGH_DISK_USAGE = 0.85;
 
 /** @param {Member} node @returns {{label: string, severity: Severity}} */
 export function getNodeState(node) {
+  if (node.maintenance_until && node.liveness !== "alive") return { label: "down for maintenance", severity: "warning" };
   if (node.liveness !== "alive") return { label: node.liveness, severity: node.liveness === "dead" ? "critical" : "warning" };
   if (node.disks?.some((disk) => disk.state !== "online")) return { label: "disk offline", severity: "warning" };
   if (node.corrupt_blob_count > 0) return { label: "corrupt", severity: "warning" };
   if (node.slow) return { label: "slow", severity: "warning" };
   if (node.role !== "active") return { label: node.blob_count + node.replica_count > 0 ? "draining" : "drained", severity: "info" };
+  if (node.maintenance_until) return { label: "maintenance", severity: "info" };
   return { label: "alive", severity: "good" };
 }
 
