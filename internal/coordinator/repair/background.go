@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 // retryInterval separates the passes over repairs that have failed.
 const retryInterval = 3 * time.Second
+
+// optionalTolerance ranks a move behind the repairs of all content that has lost a blob.
+const optionalTolerance = 4
 
 // RepairAll repairs each of fingerprints in the background, in order, and reports which are done.
 // If evacuated is nonzero, it also moves their blobs off that node.
@@ -32,9 +34,20 @@ func (r *Repairer) repairEach(ctx context.Context, fingerprints []core.Fingerpri
 	defer queued.setValue(0)
 	var batches []batch
 	for _, fingerprint := range fingerprints {
-		batches = append(batches, batch{candidates: []candidate{{fingerprint: fingerprint}}})
+		batches = append(batches, batch{candidates: []candidate{{fingerprint: fingerprint, tolerance: optionalTolerance}}})
 	}
 	return r.runPass(ctx, batches, evacuated, queued, func() bool { return false })
+}
+
+// pass repairs some batches once.
+type pass struct {
+	*Repairer
+	evacuation
+	queued *contribution
+	// isDone and isCounted have an element for each candidate. The latter means that queued includes it.
+	isDone, isCounted []bool
+	running           sync.WaitGroup
+	logOnce           sync.Once
 }
 
 // runPass is RepairAll for a task that retries: failed repairs stay in queued until its next pass.
@@ -42,37 +55,64 @@ func (r *Repairer) repairEach(ctx context.Context, fingerprints []core.Fingerpri
 func (r *Repairer) runPass(
 	ctx context.Context, batches []batch, evacuated evacuation, queued *contribution, isObsolete func() bool,
 ) (isDone []bool) {
-	isDone = make([]bool, countCandidates(batches))
-	isCounted := r.Progress.countUnrequested(batches, queued)
-	var running sync.WaitGroup
-	defer running.Wait()
-	var logOnce sync.Once
-	runRepair := func(target goal, position int) {
-		defer r.backgroundSlots.Release(1)
-		_, err := r.repairContent(ctx, target)
-		r.isPassFailing.Store(err != nil)
-		if isDone[position] = err == nil; err == nil && isCounted[position] {
-			queued.decrementValue()
-		} else if err != nil && r.countFailure(ctx, err) {
-			logOnce.Do(func() { r.config.Logger.Warn("repair failed", "batch_size", len(isDone), "first_error", err) })
-		}
-	}
+	p := &pass{Repairer: r, evacuation: evacuated, queued: queued, isDone: make([]bool, countCandidates(batches))}
+	p.isCounted = r.Progress.countUnrequested(batches, queued)
+	defer p.running.Wait()
 	startedCount := 0
-	for target := range r.iterateGoals(ctx, batches, &running) {
-		if isObsolete() || r.backgroundSlots.Acquire(ctx, 1) != nil {
+	for job := range r.iterateJobs(ctx, batches, &p.running) {
+		if isObsolete() || !r.backgroundSlots.acquireSlot(ctx, job.candidates[0].tolerance) {
 			break
 		}
-		target.evacuation = evacuated
-		position := startedCount
-		running.Go(func() { runRepair(target, position) })
-		startedCount++
+		firstPosition := startedCount
+		p.running.Go(func() { p.runJob(ctx, job, firstPosition) })
+		startedCount += len(job.candidates)
 	}
-	return isDone
+	return p.isDone
 }
 
-// iterateGoals yields the contents of batches in order, and prefetches the next batch as a member of running.
-func (r *Repairer) iterateGoals(ctx context.Context, batches []batch, running *sync.WaitGroup) iter.Seq[goal] {
-	return func(yield func(goal) bool) {
+// runJob takes over a background slot. Each content that a batch of small replicas leaves needs a slot of its own.
+func (p *pass) runJob(ctx context.Context, job batch, firstPosition int) {
+	if job.candidates[0].smallSize == 0 {
+		p.repairCandidate(ctx, job.candidates[0], job.sourceSeed, firstPosition)
+		return
+	}
+	isDone := p.replaceSmallReplicas(ctx, job.candidates)
+	hasSlot := true
+	for rank, current := range job.candidates {
+		if isDone[rank] {
+			p.recordSuccess(firstPosition + rank)
+		} else if hasSlot || p.backgroundSlots.acquireSlot(ctx, current.tolerance) {
+			hasSlot = false
+			p.running.Go(func() { p.repairCandidate(ctx, current, job.sourceSeed, firstPosition+rank) })
+		}
+	}
+	if hasSlot {
+		p.backgroundSlots.releaseSlot()
+	}
+}
+
+// repairCandidate takes over a background slot.
+func (p *pass) repairCandidate(ctx context.Context, current candidate, sourceSeed uint64, position int) {
+	defer p.backgroundSlots.releaseSlot()
+	_, err := p.repairContent(ctx, goal{fingerprint: current.fingerprint, sourceSeed: sourceSeed, evacuation: p.evacuation})
+	p.isPassFailing.Store(err != nil)
+	if err == nil {
+		p.recordSuccess(position)
+	} else if p.countFailure(ctx, err) {
+		p.logOnce.Do(func() { p.config.Logger.Warn("repair failed", "batch_size", len(p.isDone), "first_error", err) })
+	}
+}
+
+func (p *pass) recordSuccess(position int) {
+	if p.isDone[position] = true; p.isCounted[position] {
+		p.queued.decrementValue()
+	}
+}
+
+// iterateJobs yields, in order, each batch of small replicas and each single content of the other batches. It prefetches
+// the next batch as a member of running.
+func (r *Repairer) iterateJobs(ctx context.Context, batches []batch, running *sync.WaitGroup) iter.Seq[batch] {
+	return func(yield func(batch) bool) {
 		for index, current := range batches {
 			if index == 0 {
 				r.prefetchBatch(ctx, current)
@@ -80,62 +120,15 @@ func (r *Repairer) iterateGoals(ctx context.Context, batches []batch, running *s
 			if index+1 < len(batches) {
 				running.Go(func() { r.prefetchBatch(ctx, batches[index+1]) })
 			}
-			for _, content := range current.candidates {
-				if !yield(goal{fingerprint: content.fingerprint, sourceSeed: current.sourceSeed}) {
+			jobLength := 1
+			if current.candidates[0].smallSize > 0 {
+				jobLength = len(current.candidates)
+			}
+			for candidates := range slices.Chunk(current.candidates, jobLength) {
+				if !yield(batch{candidates: candidates, sourceSeed: current.sourceSeed}) {
 					return
 				}
 			}
 		}
-	}
-}
-
-// listDepartingNodes returns the dead or removed members, and the draining ones that still run.
-func listDepartingNodes(members []core.Member) (lost, draining []core.NodeID) {
-	for _, member := range members {
-		if member.Role == core.Removed || member.Liveness == core.Dead {
-			lost = append(lost, member.ID)
-		} else if member.NeedsReplacement() {
-			draining = append(draining, member.ID)
-		}
-	}
-	return lost, draining
-}
-
-// evacuateNodes is the task that replaces the blobs on dead, draining and removed nodes. A
-// draining node still serves its blobs, so they come last.
-func (r *Repairer) evacuateNodes(ctx context.Context, leader *multiraft.Leader) {
-	queued := &contribution{total: &r.Progress.QueuedCount}
-	degradedShards := &contribution{total: &r.Progress.DegradedShardCount}
-	defer queued.setValue(0)
-	defer degradedShards.setValue(0)
-	for ctx.Err() == nil {
-		members, membersChanged := r.config.Members.ListMembers()
-		lost, draining := listDepartingNodes(members)
-		var shardChanged <-chan struct{}
-		if len(lost)+len(draining) > 0 {
-			// A late commit can still put content on such a node.
-			shardChanged = leader.Changed()
-		}
-		degraded, lostErr := r.listContentOnNodes(ctx, leader, lost)
-		moving, drainingErr := r.listContentOnNodes(ctx, leader, draining)
-		degradedShards.setValue(min(len(degraded), 1))
-		// A pass can take hours, and the content of a node that dies meanwhile must not wait for it.
-		isDone := r.runPass(ctx, slices.Concat(degraded, moving), evacuation{}, queued, func() bool {
-			currentMembers, _ := r.config.Members.ListMembers()
-			currentLost, _ := listDepartingNodes(currentMembers)
-			return !slices.Equal(currentLost, lost)
-		})
-		if !slices.Contains(isDone[:countCandidates(degraded)], false) {
-			degradedShards.setValue(0)
-		}
-		if lostErr == nil && drainingErr == nil && !slices.Contains(isDone, false) {
-			select {
-			case <-membersChanged:
-				continue
-			case <-shardChanged:
-			case <-ctx.Done():
-			}
-		}
-		core.Sleep(ctx, retryInterval)
 	}
 }

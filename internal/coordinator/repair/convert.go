@@ -98,6 +98,9 @@ func (c *converter) runPasses(ctx context.Context) {
 
 func (c *converter) needsConversion(class redundancy.Class) bool {
 	topology := c.GetTopology()
+	if class.Scheme.IsCoded() && topology.AwaitsHostsFor(class.Scheme) {
+		return false
+	}
 	hasSafeCode := class.Scheme.IsCoded() && topology.CanPlace(class.Scheme)
 	return hasSafeCode == c.isRecoding && !topology.IsFinal(class)
 }
@@ -219,7 +222,7 @@ func (c *converter) addThirdReplicas(ctx context.Context, class redundancy.Class
 		if isActive || !lacksOneReplica || stored.Encoding != nil || !c.config.Content.IsSmall(stored.Size) {
 			remaining = append(remaining, stored)
 		} else {
-			copies = append(copies, &content.SmallCopy{Content: stored, Excluded: plan.Excluded})
+			copies = append(copies, &content.SmallCopy{Content: stored, Keep: stored.Replicas, Excluded: plan.Excluded})
 		}
 	}
 	c.config.Content.ReplicateSmall(ctx, copies)

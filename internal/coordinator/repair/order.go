@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -10,10 +11,9 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
-	"github.com/wutong-build/dedupvol/internal/storage/fsm"
-	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
 
 const (
@@ -34,10 +34,14 @@ type candidate struct {
 	anchor       core.Location
 	position     blob.Position
 	fragmentSize int64
+	// smallSize is nonzero for small replicas on a departing node. Those with the same keptNodeSum probably have the same
+	// sources and the same target.
+	smallSize   int64
+	keptNodeSum core.NodeID
 }
 
 // batch holds contents that are repaired in order. If there are several, their fragments are neighbors on the
-// disks, and are loaded together.
+// disks and are loaded together, or they are small replicas that are copied together.
 type batch struct {
 	candidates []candidate
 	// sourceSeed is that of content.Service.Rebuild.
@@ -53,16 +57,8 @@ func countCandidates(batches []batch) (count int) {
 	return count
 }
 
-// listContentOnNodes returns the content of the leader's shard that has a blob on one of nodes.
-func (r *Repairer) listContentOnNodes(ctx context.Context, leader *multiraft.Leader, nodes []core.NodeID) ([]batch, error) {
-	var candidates []candidate
-	topology := r.GetTopology()
-	err := leader.Read(func(reader *fsm.Reader) {
-		for fingerprint, entry := range index.ScanEntriesOnNodes(reader, nodes) {
-			candidates = append(candidates, r.newCandidate(topology, fingerprint, entry, nodes))
-		}
-	})
-	return r.orderCandidates(ctx, candidates), err
+func listFingerprints(candidates []candidate) []core.Fingerprint {
+	return batching.Map(candidates, func(current candidate) core.Fingerprint { return current.fingerprint })
 }
 
 func (r *Repairer) newCandidate(
@@ -123,19 +119,20 @@ func (r *Repairer) fetchPositions(ctx context.Context, candidates []candidate) {
 	}
 }
 
-// groupIntoBatches puts neighbors in one extent into batches of at most maxBytes on each source. It returns first
-// the batches with the least redundancy left, and of those the ones with the most referenced content. The others
-// are in random order, which spreads the reads over all hosts and disks.
+// groupIntoBatches puts neighbors in one extent into batches of at most maxBytes on each source, and small replicas into
+// batches of one block. It returns first the batches with the least redundancy left, and of those the ones with the most
+// referenced content. The others are in random order, which spreads the reads over all hosts and disks.
 func groupIntoBatches(candidates []candidate, maxBytes int64) []batch {
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(a.tolerance-b.tolerance, cmp.Compare(a.anchor.Node, b.anchor.Node),
-			a.position.Compare(b.position))
+			a.position.Compare(b.position), cmp.Compare(min(a.smallSize, 1), min(b.smallSize, 1)),
+			cmp.Compare(a.keptNodeSum, b.keptNodeSum), bytes.Compare(a.fingerprint[:], b.fingerprint[:]))
 	})
 	var batches []batch
 	for len(candidates) > 0 {
-		length, size := 1, candidates[0].fragmentSize
+		length, size := 1, candidates[0].getWeight()
 		for ; length < min(len(candidates), maxBatchLength) && candidates[0].canJoin(candidates[length]); length++ {
-			if size += candidates[length].fragmentSize; size > maxBytes {
+			if size += candidates[length].getWeight(); size > maxBytes {
 				break
 			}
 		}
@@ -152,10 +149,13 @@ func groupIntoBatches(candidates []candidate, maxBytes int64) []batch {
 	return batches
 }
 
+// getWeight returns the share of c in the maxBytes of groupIntoBatches.
+func (c candidate) getWeight() int64 { return c.fragmentSize + c.smallSize*maxBatchBlockCount }
+
 func (c candidate) canJoin(other candidate) bool {
 	other.position.Offset = c.position.Offset
 	isInSameExtent := c.position.Extent != 0 && c.anchor.Node == other.anchor.Node && c.position == other.position
-	return isInSameExtent && c.tolerance == other.tolerance
+	return (isInSameExtent || c.smallSize > 0 && other.smallSize > 0) && c.tolerance == other.tolerance
 }
 
 func (b batch) getMaxRefCount() (refCount int64) {
@@ -167,13 +167,10 @@ func (b batch) getMaxRefCount() (refCount int64) {
 
 // prefetchBatch has the hosts load the fragments that the repairs of upcoming will read.
 func (r *Repairer) prefetchBatch(ctx context.Context, upcoming batch) {
-	if len(upcoming.candidates) == 1 || r.isPassFailing.Load() {
+	if len(upcoming.candidates) == 1 || upcoming.candidates[0].smallSize > 0 || r.isPassFailing.Load() {
 		return
 	}
-	var fingerprints []core.Fingerprint
-	for _, current := range upcoming.candidates {
-		fingerprints = append(fingerprints, current.fingerprint)
-	}
+	fingerprints := listFingerprints(upcoming.candidates)
 	var contents []core.Content
 	for position, answer := range r.index.LookupEach(ctx, fingerprints) {
 		if answer.Err == nil && answer.Entry.Encoding != nil {
@@ -185,7 +182,6 @@ func (r *Repairer) prefetchBatch(ctx context.Context, upcoming batch) {
 	if upcoming.isRequested && len(contents) > 0 {
 		damaged = core.ListNodes(r.verifyBlobs(ctx, contents[0], false).SelectLocations(core.Missing))
 	}
-	members, _ := r.config.Members.ListMembers()
-	lost, draining := listDepartingNodes(members)
-	r.config.Content.PrefetchSources(ctx, contents, slices.Concat(lost, draining), damaged, upcoming.sourceSeed)
+	departing := r.listDepartures()
+	r.config.Content.PrefetchSources(ctx, contents, slices.Concat(departing.lost, departing.draining), damaged, upcoming.sourceSeed)
 }

@@ -51,7 +51,8 @@ type Repairer struct {
 	index  *index.Client
 	epochs *core.EpochClock
 
-	backgroundSlots, encodingSlots, recodingSlots *semaphore.Weighted
+	backgroundSlots              prioritySlots
+	encodingSlots, recodingSlots *semaphore.Weighted
 
 	// active has the core.Fingerprint of each background repair in progress.
 	active             sync.Map
@@ -77,7 +78,7 @@ func New(config Config) *Repairer {
 	return &Repairer{
 		config: config, index: index.NewClient(config.Router), epochs: config.Router.Endpoint().Epochs(),
 		TopologyCache:      redundancy.NewTopologyCache(config.Members, config.BlockSize),
-		backgroundSlots:    semaphore.NewWeighted(maxBackgroundRepairs),
+		backgroundSlots:    prioritySlots{freeCount: maxBackgroundRepairs},
 		encodingSlots:      semaphore.NewWeighted(maxEncodings),
 		recodingSlots:      semaphore.NewWeighted(maxRecodings),
 		conversionFailures: newConversionFailures(),

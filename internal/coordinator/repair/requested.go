@@ -17,6 +17,9 @@ import (
 // fail wait for the next pass over the queue.
 const maxRetriedRequests = 256
 
+// unknownTolerance is below that of any content.
+const unknownTolerance = -3
+
 // requestWorker performs the requested repairs of one shard. Each runs and retries on its own
 // goroutine, so one that is slow or keeps failing takes one background slot and delays no other.
 type requestWorker struct {
@@ -59,9 +62,10 @@ func (w *requestWorker) orderRequests(ctx context.Context, fingerprints []core.F
 	topology := w.GetTopology()
 	for page := range slices.Chunk(fingerprints, maxBatchLength) {
 		for position, answer := range w.index.LookupEach(ctx, page) {
-			added := candidate{fingerprint: page[position]}
+			added := candidate{fingerprint: page[position], tolerance: unknownTolerance}
 			if answer.Err == nil {
 				added = w.newCandidate(topology, page[position], &answer.Entry, nil)
+				added.tolerance-- // The prediction counts the blob that the request is about.
 			}
 			candidates = append(candidates, added)
 		}
@@ -86,16 +90,16 @@ func (w *requestWorker) startRequests(ctx context.Context, requests []index.Repa
 			w.Progress.removeRequest(fingerprint)
 		}
 	}()
-	for target := range w.iterateGoals(ctx, w.orderRequests(ctx, fingerprints), &w.running) {
-		request := byFingerprint[target.fingerprint]
+	for job := range w.iterateJobs(ctx, w.orderRequests(ctx, fingerprints), &w.running) {
+		request, tolerance := byFingerprint[job.candidates[0].fingerprint], job.candidates[0].tolerance
 		w.started.Store(request.Fingerprint, nil)
-		if w.backgroundSlots.Acquire(ctx, 1) != nil {
+		if !w.backgroundSlots.acquireSlot(ctx, tolerance) {
 			return
 		}
 		w.startedCount.Add(1)
 		delete(byFingerprint, request.Fingerprint)
 		w.running.Go(func() {
-			w.runRequest(ctx, request, target)
+			w.runRequest(ctx, request, goal{fingerprint: request.Fingerprint, sourceSeed: job.sourceSeed}, tolerance)
 			w.Progress.removeRequest(request.Fingerprint)
 			w.startedCount.Add(-1)
 			w.started.Delete(request.Fingerprint)
@@ -104,7 +108,7 @@ func (w *requestWorker) startRequests(ctx context.Context, requests []index.Repa
 }
 
 // runRequest takes over a background slot, and holds none between attempts.
-func (w *requestWorker) runRequest(ctx context.Context, request index.RepairRequest, target goal) {
+func (w *requestWorker) runRequest(ctx context.Context, request index.RepairRequest, target goal, tolerance int) {
 	for {
 		_, err := w.repairContent(ctx, target)
 		if isSourceless(err) {
@@ -113,7 +117,7 @@ func (w *requestWorker) runRequest(ctx context.Context, request index.RepairRequ
 			w.Progress.lost.Delete(request.Fingerprint)
 		}
 		w.isPassFailing.Store(err != nil)
-		w.backgroundSlots.Release(1)
+		w.backgroundSlots.releaseSlot()
 		if ctx.Err() != nil {
 			return
 		}
@@ -125,7 +129,7 @@ func (w *requestWorker) runRequest(ctx context.Context, request index.RepairRequ
 			w.warning.Do(func() { w.config.Logger.Warn("repair failed", "error", err) })
 		}
 		if !core.Sleep(ctx, retryInterval) || w.startedCount.Load() > maxRetriedRequests ||
-			w.backgroundSlots.Acquire(ctx, 1) != nil {
+			!w.backgroundSlots.acquireSlot(ctx, tolerance) {
 			return
 		}
 	}

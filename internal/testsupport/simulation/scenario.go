@@ -90,6 +90,9 @@ func drawScenario() *scenario {
 	case drawBool(0.1):
 		s.rounds[0], s.initialHostCount = (*simulation).restartBesideAbsentHosts, choose(4, 5, 6, 8, 8, 9)
 		s.zones = choose(s.zones, []string{"zone-a", "zone-b", "zone-c"})
+	case drawBool(0.08):
+		s.rounds[0], s.initialHostCount, s.zones = (*simulation).stopAwaitedHosts, choose(8, 8, 11), []string{""}
+		s.tunables.DeadTimeout, s.tunables.RepairDelay = 2*time.Second, time.Hour
 	}
 	if s.initialHostCount > balance.SmallClusterVoters && drawBool(0.2) {
 		s.rounds = append(s.rounds, (*simulation).flapPartitions)
@@ -139,6 +142,7 @@ func (s *scenario) replacePaths() {
 func drawTunables() (c node.Config) {
 	c.EpochInterval = drawDuration(150*time.Millisecond, 2*time.Second)
 	c.DeadTimeout = choose(2*time.Second, 4*time.Second, time.Minute)
+	c.RepairDelay = choose(time.Second, 6*time.Second, time.Hour)
 	c.HeartbeatFanout = choose(1, 2, 8)
 	c.Balance = balance.Thresholds{
 		SplitRows: choose[int64](3, 8, 1000), SplitRate: choose[float64](0, 0, 0, 64), LargeClusterHosts: choose(5, 8),

@@ -17,24 +17,29 @@ import (
 // maxConcurrentCopies bounds the packs of one ReplicateSmall that are in progress.
 const maxConcurrentCopies = 8
 
+// maxPacedRepairsPerBlock makes each replacement in a pack count as at least 4 KiB, for its rows in the index and the catalogs.
+const maxPacedRepairsPerBlock = 256
+
 var copyMethod = rpc.NewMethod[copyRequest, putResponse]("content.Copy")
 
 // SmallCopy asks for a further replica of small content.
 type SmallCopy struct {
-	Content  core.Content
+	Content core.Content
+	// Keep and Excluded are those of Replicate.
+	Keep     []core.Location
 	Excluded []core.NodeID
 	// Added is the new, pending blob, and Epoch its epoch. Both stay zero after a failure.
 	Added core.Location
 	Epoch core.Epoch
 }
 
-// ReplicateSmall is ReplicateInBackground for contents that keep all their replicas. Those with the same target share
+// ReplicateSmall is ReplicateInBackground for many contents. Those with the same target share
 // a call and an fsync. It tries only one target, so the caller must handle the failures singly.
 func (u *Uploader) ReplicateSmall(ctx context.Context, copies []*SmallCopy) {
 	copiesByTarget := map[core.NodeID][]*SmallCopy{}
 	for _, current := range copies {
 		size := core.BlobSize{StoredBytes: current.Content.Size, IsSmall: true}
-		selectNode := u.Placer.NewWriteSelector(size, nil, current.Content.Replicas, current.Excluded...)
+		selectNode := u.Placer.NewWriteSelector(size, nil, current.Keep, current.Excluded...)
 		if target, ok := selectNode(nil); ok {
 			copiesByTarget[target] = append(copiesByTarget[target], current)
 		}
@@ -57,14 +62,18 @@ func (u *Uploader) ReplicateSmall(ctx context.Context, copies []*SmallCopy) {
 
 func (u *Uploader) copyPack(ctx context.Context, target core.NodeID, copies []*SmallCopy) {
 	contents := batching.Map(copies, func(current *SmallCopy) core.Content { return current.Content })
-	transfer := pacing.Batch{Count: 1}
-	for _, content := range contents {
-		described := u.receiver.describeCopy(content, int(content.Size))
-		transfer.Size, transfer.Nodes = transfer.Size+described.Size, append(transfer.Nodes, described.Nodes...)
+	pacer, transfer := u.Pacers.SmallCopies, pacing.Batch{Count: 1}
+	for _, current := range copies {
+		described := u.receiver.describeCopy(current.Content, int(current.Content.Size))
+		if len(core.SubtractLocations(current.Content.Replicas, current.Keep)) > 0 {
+			pacer, described.Size = u.Pacers.SmallRepairs, max(described.Size, u.Store.BlockSize()/maxPacedRepairsPerBlock)
+		}
+		transfer.Size += described.Size
+		transfer.Nodes, transfer.IsCritical = append(transfer.Nodes, described.Nodes...), transfer.IsCritical || described.IsCritical
 	}
 	slices.Sort(transfer.Nodes)
 	transfer.Nodes = slices.Compact(transfer.Nodes)
-	if _, err := u.Pacers.SmallCopies.ScheduleBatch(ctx, transfer); err != nil {
+	if _, err := pacer.ScheduleBatch(ctx, transfer); err != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, blobrpc.ProgressTimeout)
