@@ -151,7 +151,7 @@ func (s *staging) searchIndex(ctx context.Context, children []tree.Summary) erro
 		}
 	}
 	for _, node := range s.nodes {
-		if !s.isKnown(node.target) {
+		if !s.isKnown(node.target) && !s.isMostlyKnown(node) {
 			unknown = append(unknown, node.target.Fingerprint)
 		}
 	}
@@ -160,6 +160,14 @@ func (s *staging) searchIndex(ctx context.Context, children []tree.Summary) erro
 		s.known[newSubtreeTarget(tree.Fingerprint(fingerprint))] = found
 	}
 	return err
+}
+
+// isMostlyKnown reports whether the lease has evidence for most children of node. Its subtree is then probably new, and a
+// surplus list would cost less than the lookups of all such nodes.
+func (s *staging) isMostlyKnown(node *stagedNode) bool {
+	children := listChildren(node.Node)
+	childCount := len(children)
+	return 2*len(slices.DeleteFunc(children, s.isKnown)) < childCount
 }
 
 func (s *staging) isKnown(target namespace.Target) bool {
