@@ -13,9 +13,10 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/tree"
 )
 
-// A block is what one request reads: up to maxBlockSize bytes of nodes or of small files.
+// A block is what one request reads: up to maxBlockSize bytes of nodes or of small files, or one file of up to
+// wire.MaxTreeReadFileSize.
 const (
-	maxBlockSize = 4 << 20
+	maxBlockSize = 4<<20 - decoderSlack // Its buffer is then a power of two.
 	// maxBlockFileCount and maxBlockNodeCount spread the work on tiny items over the nodes, and over the client's cores.
 	maxBlockFileCount = 1024
 	maxBlockNodeCount = 256
@@ -71,20 +72,31 @@ func runParallel[Item any](
 	return workers.Wait()
 }
 
-// readBlock returns the verified bytes of each of items, from the cache or else with one request.
-func (t *Tree) readBlock(ctx context.Context, items []blockItem) ([][]byte, error) {
+// measureBlock returns the size of the buffer that readBlock needs for items.
+func measureBlock(items []blockItem) int64 {
+	size := int64(decoderSlack)
+	for index := range items {
+		size += items[index].Size
+	}
+	return size
+}
+
+// readBlock returns the verified bytes of each of items, from the cache or else with one request. They lie in buffer.
+func (t *Tree) readBlock(ctx context.Context, items []blockItem, buffer []byte) ([][]byte, error) {
 	contents := make([][]byte, len(items))
 	var missingIndexes []int
 	var missing []blockItem
 	for index, item := range items {
-		if contents[index] = readCached(t.options.Cache, item.Fingerprint, item.Size); contents[index] == nil {
+		if data := buffer[:item.Size:item.Size]; readCached(t.options.Cache, item.Fingerprint, data) {
+			contents[index], buffer = data, buffer[item.Size:item.Size]
+		} else {
 			missingIndexes, missing = append(missingIndexes, index), append(missing, item)
 		}
 	}
 	if len(missing) == 0 {
 		return contents, nil
 	}
-	downloaded, err := t.downloadBlock(ctx, missing)
+	downloaded, err := t.downloadBlock(ctx, missing, buffer)
 	for position, data := range downloaded {
 		contents[missingIndexes[position]] = data
 		writeCached(t.options.Cache, missing[position].Fingerprint, data)
@@ -92,7 +104,7 @@ func (t *Tree) readBlock(ctx context.Context, items []blockItem) ([][]byte, erro
 	return contents, err
 }
 
-func (t *Tree) downloadBlock(ctx context.Context, items []blockItem) (contents [][]byte, _ error) {
+func (t *Tree) downloadBlock(ctx context.Context, items []blockItem, buffer []byte) (contents [][]byte, _ error) {
 	body := encodeSelections(items)
 	err := t.lease.use(ctx, func(ctx context.Context) error {
 		call := &request{method: http.MethodPost, route: wire.TreeReadRoute, header: http.Header{}, data: body}
@@ -101,7 +113,7 @@ func (t *Tree) downloadBlock(ctx context.Context, items []blockItem) (contents [
 		call.firstEndpoint = t.client.selectEndpointByKey(items[0].Fingerprint)
 		reply, err := t.client.sendRequest(ctx, call)
 		if err == nil {
-			contents, err = splitBlock(reply.data, items)
+			contents, err = splitBlock(reply.data, items, buffer)
 		}
 		return err
 	})
@@ -121,12 +133,9 @@ func encodeSelections(items []blockItem) (body []byte) {
 	return body
 }
 
-func splitBlock(frames []byte, items []blockItem) (contents [][]byte, _ error) {
-	var size int64
-	for _, item := range items {
-		size += item.Size
-	}
-	decoded := decodeInto(frames, make([]byte, 0, size+decoderSlack))
+func splitBlock(frames []byte, items []blockItem, buffer []byte) (contents [][]byte, _ error) {
+	size := measureBlock(items) - decoderSlack
+	decoded := decodeInto(frames, buffer[:0])
 	if decoded.err != nil {
 		return nil, decoded.err
 	}
@@ -180,7 +189,7 @@ func (t *Tree) loadNodes(ctx context.Context, summaries []tree.Summary) ([]*tree
 }
 
 func (t *Tree) addNodes(ctx context.Context, items []blockItem) error {
-	encodings, err := t.readBlock(ctx, items)
+	encodings, err := t.readBlock(ctx, items, make([]byte, 0, measureBlock(items)))
 	if err != nil {
 		return err
 	}

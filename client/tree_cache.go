@@ -4,33 +4,31 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"io/fs"
 )
 
 // ContentCache holds files and nodes of trees by their SHA-256, and must be safe for concurrent use. It is not trusted:
 // the client verifies what it reads, and removes what differs. No failure of the cache fails an operation.
 type ContentCache interface {
 	Open(fingerprint Fingerprint) (io.ReadSeekCloser, error)
+	// ReadFull fills data with the start of a content. Its error is fs.ErrNotExist for an absent one.
+	ReadFull(fingerprint Fingerprint, data []byte) error
 	// Create may refuse any content.
 	Create(fingerprint Fingerprint, size int64) (io.WriteCloser, error)
 	Remove(fingerprint Fingerprint)
 }
 
-// readCached returns nil unless cache, which may be nil, has the content intact.
-func readCached(cache ContentCache, fingerprint Fingerprint, size int64) []byte {
+// readCached fills data, and reports whether cache, which may be nil, has the content intact.
+func readCached(cache ContentCache, fingerprint Fingerprint, data []byte) bool {
 	if cache == nil {
-		return nil
+		return false
 	}
-	cached, err := cache.Open(fingerprint)
-	if err != nil {
-		return nil
-	}
-	defer cached.Close()
-	data := make([]byte, size)
-	if _, err := io.ReadFull(cached, data); err != nil || sha256.Sum256(data) != fingerprint {
+	err := cache.ReadFull(fingerprint, data)
+	isIntact := err == nil && sha256.Sum256(data) == fingerprint
+	if !isIntact && !errors.Is(err, fs.ErrNotExist) {
 		cache.Remove(fingerprint)
-		return nil
 	}
-	return data
+	return isIntact
 }
 
 // openCached is readCached for a large content. It verifies all bytes before it returns any.
@@ -65,16 +63,22 @@ func writeCached(cache ContentCache, fingerprint Fingerprint, data []byte) {
 // cachingReader copies what is read to output.
 type cachingReader struct {
 	io.ReadCloser
+	// output is nil after Close.
 	output io.WriteCloser
 }
 
-func (r cachingReader) Read(buffer []byte) (int, error) {
+func (r *cachingReader) Read(buffer []byte) (int, error) {
 	count, err := r.ReadCloser.Read(buffer)
-	_, _ = r.output.Write(buffer[:count]) // A partial content fails its verification.
+	if r.output != nil {
+		_, _ = r.output.Write(buffer[:count]) // A partial content fails its verification.
+	}
 	return count, err
 }
 
-func (r cachingReader) Close() error {
-	_ = r.output.Close()
+func (r *cachingReader) Close() error {
+	if r.output != nil {
+		_ = r.output.Close()
+	}
+	r.output = nil
 	return r.ReadCloser.Close()
 }

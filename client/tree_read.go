@@ -30,10 +30,10 @@ func (t *Tree) OpenFile(ctx context.Context, member TreeMember) (io.ReadCloser, 
 	if member.Type != TypeFile {
 		return nil, fmt.Errorf("member %q of tree %q is a %s, not a file", member.Path, t.Path, member.Type)
 	}
-	if isLargeFile(&member) {
+	if isStreamedFile(&member) {
 		return t.openContent(ctx, "?member="+url.QueryEscape(member.Path), member.Fingerprint, member.Size)
 	}
-	contents, err := t.readSmallFiles(ctx, []TreeMember{member})
+	contents, err := t.readFiles(ctx, []TreeMember{member}, make([]byte, 0, member.Size+decoderSlack))
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (t *Tree) openContent(ctx context.Context, query string, fingerprint Finger
 	}
 	if t.options.Cache != nil {
 		if output, err := t.options.Cache.Create(fingerprint, size); err == nil {
-			return cachingReader{reader, output}, nil
+			return &cachingReader{reader, output}, nil
 		}
 	}
 	return reader, nil
@@ -88,6 +88,9 @@ func (t *Tree) ReadTimes(ctx context.Context) (times []time.Time, _ error) {
 
 func isLargeFile(member *TreeMember) bool { return member.Size > wire.MaxPackedFileSize }
 
+// isStreamedFile reports whether member is too large even for a block of its own.
+func isStreamedFile(member *TreeMember) bool { return member.Size > wire.MaxTreeReadFileSize }
+
 // divideMembers returns blocks of small members, and each large file alone.
 func divideMembers(members []TreeMember) [][]TreeMember {
 	return divideBySize(members, maxBlockFileCount, maxBlockSize, func(member *TreeMember) int64 {
@@ -98,9 +101,9 @@ func divideMembers(members []TreeMember) [][]TreeMember {
 	})
 }
 
-// readSmallFiles returns the content of each of members, which are one block.
-func (t *Tree) readSmallFiles(ctx context.Context, members []TreeMember) ([][]byte, error) {
-	var items []blockItem
+// readFiles is readBlock for members, which are one block.
+func (t *Tree) readFiles(ctx context.Context, members []TreeMember, buffer []byte) ([][]byte, error) {
+	items := make([]blockItem, 0, len(members))
 	for _, member := range members {
 		if member.Size > 0 {
 			items = append(items, blockItem{
@@ -109,7 +112,7 @@ func (t *Tree) readSmallFiles(ctx context.Context, members []TreeMember) ([][]by
 			})
 		}
 	}
-	nonempty, err := t.readBlock(ctx, items)
+	nonempty, err := t.readBlock(ctx, items, buffer)
 	if err != nil {
 		return nil, wrapError("read", t.Path, fmt.Errorf("%d members from %q: %w", len(members), members[0].Path, err))
 	}
@@ -122,9 +125,9 @@ func (t *Tree) readSmallFiles(ctx context.Context, members []TreeMember) ([][]by
 	return contents, nil
 }
 
-// fetchBlock downloads a block of small members. The result visits them, or streams a large file.
+// fetchBlock downloads block. The result, which may be called once, visits its members or streams its file.
 func (t *Tree) fetchBlock(ctx context.Context, block []TreeMember) (visitBlock func(TreeVisitor) error, _ error) {
-	if isLargeFile(&block[0]) {
+	if isStreamedFile(&block[0]) {
 		return func(visit TreeVisitor) error {
 			reader, err := t.OpenFile(ctx, block[0])
 			if err != nil {
@@ -134,8 +137,14 @@ func (t *Tree) fetchBlock(ctx context.Context, block []TreeMember) (visitBlock f
 			return visit(&block[0], reader)
 		}, nil
 	}
-	contents, err := t.readSmallFiles(ctx, block)
+	size := int64(decoderSlack)
+	for index := range block {
+		size += block[index].Size
+	}
+	buffer := newBodyBuffer(size)
+	contents, err := t.readFiles(ctx, block, buffer.AvailableBuffer())
 	return func(visit TreeVisitor) error {
+		defer buffer.release()
 		for index := range block {
 			if err := visit(&block[index], bytes.NewReader(contents[index])); err != nil {
 				return err

@@ -16,8 +16,10 @@ import (
 
 // A request reaches most index shards whatever its size, so each is as large as possible (journal/tree-measurements.md).
 const (
-	// maxStageSize leaves room below wire.MaxBatchBytes for the growth of incompressible bytes.
-	maxStageSize = wire.MaxBatchBytes - 64<<10
+	// maxStageSize leaves room below wire.MaxTreeBodyBytes for the growth of incompressible bytes.
+	maxStageSize = wire.MaxTreeBodyBytes - 64<<10
+	// maxStageParallelism bounds the memory of a save, which holds three copies of each request.
+	maxStageParallelism = 8
 	// itemOverhead exceeds an item without its node, data and base path.
 	itemOverhead = 160
 )
@@ -166,7 +168,7 @@ func (s *stager) stageChanges(ctx context.Context) error {
 	if groups := divideByCost(slices.Concat(leaves, parents), s.estimateNodeCost); len(groups) <= 1 {
 		return s.stageGroups(ctx, 1, groups)
 	}
-	if err := s.stageGroups(ctx, s.options.Parallelism, divideByCost(leaves, s.estimateNodeCost)); err != nil {
+	if err := s.stageGroups(ctx, min(s.options.Parallelism, maxStageParallelism), divideByCost(leaves, s.estimateNodeCost)); err != nil {
 		return err
 	}
 	return s.stageGroups(ctx, 1, divideByCost(parents, s.estimateNodeCost))

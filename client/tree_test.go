@@ -177,8 +177,8 @@ func TestTrees(t *testing.T) {
 
 	t.Run("the files of a leaf may exceed a request", func(t *testing.T) {
 		wide := testFiles{}
-		for index := range 5 {
-			wide[fmt.Sprint(index)] = generateFiles(byte(10+index), 0)["large"][1:]
+		for index := range wire.MaxTreeBodyBytes/wire.MaxPackedFileSize + 1 {
+			wide[fmt.Sprint(index)] = generateFiles(byte(100+index), 0)["large"][1:]
 		}
 		saveFiles(t, job, "job/wide", wide, "")
 		requireTree(t, job, "job/wide", wide)
@@ -194,7 +194,7 @@ func TestTrees(t *testing.T) {
 			}
 			return false
 		})
-		zeros := testFiles{"zeros": make([]byte, 10<<20+1)}
+		zeros := testFiles{"zeros": make([]byte, wire.MaxTreeReadFileSize+1)}
 		saveFiles(t, counting, "job/zeros", zeros, "")
 		require.Less(t, sentBytes.Load(), int64(1<<20))
 		requireTree(t, job, "job/zeros", zeros)

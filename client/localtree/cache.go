@@ -56,7 +56,7 @@ func OpenCache(directory string, maxSize int64) (*Cache, error) {
 	if maxSize < MinCacheSize {
 		return nil, fmt.Errorf("the cache size %d is under %d bytes", maxSize, MinCacheSize)
 	}
-	c := &Cache{directory: directory, maxSize: maxSize}
+	c := &Cache{directory: filepath.Clean(directory), maxSize: maxSize}
 	err := os.MkdirAll(directory, 0o700)
 	if err == nil {
 		err = c.extendLedger(0) // The limit may be lower than before.
@@ -69,7 +69,8 @@ func OpenCache(directory string, maxSize int64) (*Cache, error) {
 
 func (c *Cache) getName(fingerprint client.Fingerprint) string {
 	name := hex.EncodeToString(fingerprint[:])
-	return filepath.Join(c.directory, contentDirectory, name[:2], name)
+	const separator = string(filepath.Separator)
+	return c.directory + separator + contentDirectory + separator + name[:2] + separator + name
 }
 
 // Open returns bytes that the caller must verify. They are incomplete while another process writes them.
@@ -78,13 +79,34 @@ func (c *Cache) Open(fingerprint client.Fingerprint) (io.ReadSeekCloser, error) 
 	if err != nil {
 		return nil, err
 	}
-	if info, err := file.Stat(); err == nil && time.Since(info.ModTime()) > useTimeResolution {
-		_ = os.Chtimes(file.Name(), time.Time{}, time.Now()) // The content is otherwise evicted earlier.
+	if info, err := file.Stat(); err == nil {
+		recordUse(file.Name(), info.ModTime())
 	}
 	return file, nil
 }
 
-// Create fails if the content exists, so no open file is ever rewritten.
+// ReadFull is Open for a content that fills data.
+func (c *Cache) ReadFull(fingerprint client.Fingerprint, data []byte) error {
+	name := c.getName(fingerprint)
+	file, err := openRawFile(name, readFlags, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if status, err := file.readStatus(); err == nil {
+		recordUse(name, status.modified)
+	}
+	_, err = io.ReadFull(file, data)
+	return err
+}
+
+func recordUse(name string, lastUse time.Time) {
+	if time.Since(lastUse) > useTimeResolution {
+		_ = os.Chtimes(name, time.Time{}, time.Now()) // The content is otherwise evicted earlier.
+	}
+}
+
+// Create fails if the content exists, so no open file is ever rewritten. The result must be closed exactly once.
 func (c *Cache) Create(fingerprint client.Fingerprint, size int64) (io.WriteCloser, error) {
 	if size > c.maxSize/evictionDivisor {
 		return nil, errTooLargeToCache
@@ -93,9 +115,9 @@ func (c *Cache) Create(fingerprint client.Fingerprint, size int64) (io.WriteClos
 		return nil, err
 	}
 	name := c.getName(fingerprint)
-	file, err := os.OpenFile(name, createFlags, 0o666)
+	file, err := openRawFile(name, createFlags, 0o666)
 	if errors.Is(err, fs.ErrNotExist) && os.MkdirAll(filepath.Dir(name), 0o777) == nil {
-		file, err = os.OpenFile(name, createFlags, 0o666)
+		file, err = openRawFile(name, createFlags, 0o666)
 	}
 	if err != nil {
 		return nil, err

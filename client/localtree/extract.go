@@ -28,7 +28,7 @@ const createFlags = os.O_WRONLY | os.O_CREATE | os.O_EXCL | syscall.O_NONBLOCK
 type ExtractOptions struct {
 	// Cache, if not nil, records the hashes of the files for a later Scan.
 	Cache *Cache
-	// OnFile, if not nil, receives the size of each written file. Calls are concurrent.
+	// OnFile, if not nil, receives the size of each file. Calls are concurrent.
 	OnFile func(size int64)
 }
 
@@ -39,6 +39,9 @@ type extraction struct {
 	// times is nil if the tree has none.
 	times   []time.Time
 	staging *staging
+	// keptModeBits are those that neither the umask nor a default ACL clears in a new entry.
+	keptModeBits  fs.FileMode
+	recordsHashes bool
 	// directories is keyed by local name, and ordered has each after its parent.
 	directories map[string]*extractedDirectory
 	ordered     []*extractedDirectory
@@ -52,13 +55,15 @@ type extractedDirectory struct {
 	name string
 	// create makes the directory and its parents in the staging directory, once.
 	create func() error
+	// isExisting means that the target has the directory with its mode.
+	isExisting bool
 }
 
 // Extract writes members into directory, in parallel. They are the result of ListPart for a directory, or a selection
 // of it that has the parent of each.
 //
 // All is first written to a staging directory, so a failure leaves directory as it was. An absent directory then appears
-// whole. In an existing one, the entries replace those of the same name, and others stay; if that step is interrupted,
+// whole. In an existing one, the entries replace those of the same name that differ, and others stay; if that step is interrupted,
 // the staging directory remains in it, and Scan refuses it. Nothing outside directory is changed, whatever symbolic links
 // it or the tree has. Like tar, Extract does not wait for the disk.
 func Extract(
@@ -88,6 +93,11 @@ func (e *extraction) run(ctx context.Context, source *client.Tree, members []cli
 		return err
 	}
 	defer e.staging.close()
+	if e.keptModeBits, err = e.staging.findKeptModeBits(); err != nil {
+		return err
+	}
+	e.recordsHashes = e.Cache != nil && recordsChanges(e.staging.lock)
+	members = e.omitExisting(ctx, members, directory)
 	if err := source.ReadMembers(ctx, members, e.writeBlock); err != nil {
 		return err
 	}
@@ -95,12 +105,9 @@ func (e *extraction) run(ctx context.Context, source *client.Tree, members []cli
 		return err
 	}
 	// No other program has written to the staging directory.
-	if clock := readChangeClock(); e.Cache != nil && recordsChanges(e.staging.lock) {
-		e.hashed = slices.DeleteFunc(e.hashed, func(record hashRecord) bool { return !clock.isAfter(record.version) })
-	} else {
-		e.hashed = nil
-	}
-	if err := e.staging.commit(e.finishDirectory, e.ordered); err != nil {
+	clock := readChangeClock()
+	e.hashed = slices.DeleteFunc(e.hashed, func(record hashRecord) bool { return !clock.isAfter(record.version) })
+	if err := e.staging.commit(e.finishDirectory, slices.DeleteFunc(e.ordered, e.isFinished)); err != nil {
 		return err
 	}
 	if len(e.hashed) > 0 {
@@ -124,7 +131,7 @@ func (e *extraction) planDirectories(members []client.TreeMember) error {
 		if err != nil || strings.HasPrefix(path.Base(member.Path), stagingPrefix) {
 			return fmt.Errorf("member %q has no valid local name", member.Path)
 		}
-		parent := e.directories[filepath.Dir(name)]
+		parent := e.directories[getParentName(name)]
 		if parent == nil && index > 0 {
 			return fmt.Errorf("the parent of member %q is not selected", member.Path)
 		}
@@ -138,7 +145,9 @@ func (e *extraction) planDirectories(members []client.TreeMember) error {
 			if err := parent.create(); err != nil {
 				return err
 			}
-			return e.staging.root.Mkdir(name, member.Mode|0o700)
+			writer := e.staging.newWriter()
+			defer writer.close()
+			return writer.createDirectory(name, member.Mode|0o700)
 		})}
 		e.directories[name], e.ordered = directory, append(e.ordered, directory)
 	}
@@ -167,20 +176,14 @@ func (c *directoryCursor) close() {
 }
 
 func (e *extraction) writeBlock(visitAll func(client.TreeVisitor) error) error {
-	cursor := directoryCursor{root: e.staging.root}
-	defer cursor.close()
+	writer := e.staging.newWriter()
+	defer writer.close()
 	return visitAll(func(member *client.TreeMember, content io.Reader) (err error) {
-		switch name := e.getName(member); member.Type {
-		case client.TypeDirectory:
+		name := e.getName(member)
+		if member.Type == client.TypeDirectory {
 			err = e.directories[name].create()
-		case client.TypeFile:
-			var parent *os.Root
-			if err = e.directories[filepath.Dir(name)].create(); err == nil {
-				parent, err = cursor.open(filepath.Dir(name))
-			}
-			if err == nil {
-				err = e.writeFile(parent, filepath.Base(name), member, content)
-			}
+		} else if err = e.directories[getParentName(name)].create(); err == nil && member.Type == client.TypeFile {
+			err = e.writeFile(writer, name, member, content)
 		}
 		if err != nil {
 			return fmt.Errorf("write %q: %w", member.Path, err)
@@ -189,24 +192,33 @@ func (e *extraction) writeBlock(visitAll func(client.TreeVisitor) error) error {
 	})
 }
 
-func (e *extraction) writeFile(directory *os.Root, name string, member *client.TreeMember, content io.Reader) error {
-	file, err := directory.OpenFile(name, createFlags, member.Mode)
+// getParentName is filepath.Dir for a name that needs no cleaning.
+func getParentName(name string) string {
+	return cmp.Or(name[:max(strings.LastIndexByte(name, filepath.Separator), 0)], ".")
+}
+
+type fileStatus struct {
+	mode     fs.FileMode
+	modified time.Time
+	version  fileVersion
+}
+
+func (e *extraction) writeFile(writer *stagingWriter, name string, member *client.TreeMember, content io.Reader) error {
+	file, err := writer.createFile(name, member.Mode)
 	if err != nil {
 		return err
 	}
 	buffer := copyBuffers.Get().(*copyBuffer)
 	defer copyBuffers.Put(buffer)
 	if _, err = io.CopyBuffer(struct{ io.Writer }{file}, content, buffer[:]); err == nil && e.times != nil {
-		err = directory.Chtimes(name, time.Time{}, e.times[member.Index])
+		err = writer.setTime(name, e.times[member.Index])
 	}
-	var info fs.FileInfo
-	if err == nil {
-		info, err = file.Stat()
+	if err == nil && member.Mode&^e.keptModeBits != 0 {
+		err = file.Chmod(member.Mode)
 	}
-	if err == nil && info.Mode().Perm() != member.Mode { // The umask or a default ACL has cleared bits.
-		if err = file.Chmod(member.Mode); err == nil {
-			info, err = file.Stat()
-		}
+	var status fileStatus
+	if err == nil && e.recordsHashes {
+		status, err = file.readStatus()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
@@ -214,10 +226,10 @@ func (e *extraction) writeFile(directory *os.Root, name string, member *client.T
 	if e.OnFile != nil {
 		e.OnFile(member.Size)
 	}
-	if e.Cache != nil {
+	if e.recordsHashes {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
-		e.hashed = append(e.hashed, hashRecord{getVersion(info), member.Fingerprint})
+		e.hashed = append(e.hashed, hashRecord{status.version, member.Fingerprint})
 	}
 	return nil
 }
@@ -244,6 +256,12 @@ func (e *extraction) writeSymlinks(members []client.TreeMember) error {
 		}
 	}
 	return nil
+}
+
+// isFinished reports whether directory has its attributes without finishDirectory.
+func (e *extraction) isFinished(directory *extractedDirectory) bool {
+	hasMode := directory.isExisting || e.staging.absentName != "" && directory.Mode&^e.keptModeBits == 0
+	return hasMode && directory.Mode&0o700 == 0o700 && e.times == nil && directory.name != "."
 }
 
 // finishDirectory sets the time and the mode of the entry name of parent, whose own entries are complete.

@@ -3,6 +3,7 @@ package localtree
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -12,8 +13,10 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/fstest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -124,6 +127,48 @@ func TestExtract(t *testing.T) {
 		actual["."] = expected["."]
 		require.Equal(t, expected, actual)
 		require.Equal(t, outsideBefore, describeDirectory(t, outside))
+	})
+
+	t.Run("only the entries that differ are replaced", func(t *testing.T) {
+		require.NoError(t, extract(t.Context(), "updated", nil))
+		statFile := func(name string) fs.FileInfo {
+			info, err := os.Lstat("updated/" + name)
+			require.NoError(t, err)
+			return info
+		}
+		large, tool := statFile("large"), statFile("bin/tool")
+		require.NoError(t, os.WriteFile("updated/bin/tool", []byte("ed"), 0))
+		require.NoError(t, os.Chtimes("updated/bin/tool", tool.ModTime(), tool.ModTime()))
+		require.NoError(t, os.Chtimes("updated/frozen/file", time.Now(), time.Unix(1, 0)))
+		require.NoError(t, os.Chmod("updated/empty", 0o601))
+		require.NoError(t, os.Chmod("updated/nested/empty", 0o701))
+		require.NoError(t, extract(t.Context(), "updated", nil))
+		actual := describeDirectory(t, "updated")
+		actual["."] = expected["."]
+		require.Equal(t, expected, actual)
+		require.True(t, os.SameFile(large, statFile("large")))
+
+		// The files behind a link are equal, but the link is replaced.
+		require.NoError(t, os.Rename("updated/bin", "updated/moved"))
+		require.NoError(t, os.Symlink("moved", "updated/bin"))
+		require.NoError(t, extract(t.Context(), "updated", nil))
+		require.Equal(t, expected["bin/tool"], describeDirectory(t, "updated")["bin/tool"])
+	})
+
+	t.Run("the modes of a tree without times ignore the umask", func(t *testing.T) {
+		_, err = remote.SaveTree(t.Context(), "untimed", &scanDirectory(t, "source", nil).TreeSource, nil)
+		require.NoError(t, err)
+		opened, err := remote.OpenTree(t.Context(), "untimed", nil)
+		require.NoError(t, err)
+		defer opened.Close()
+		members, err := opened.ListPart(t.Context(), "")
+		require.NoError(t, err)
+		defer syscall.Umask(syscall.Umask(0o027))
+		for range 2 { // The target is first absent, and then has other modes.
+			require.NoError(t, Extract(t.Context(), opened, members, "untimed", nil))
+			require.Equal(t, scanDirectory(t, "source", nil).Entries, scanDirectory(t, "untimed", nil).Entries)
+			require.NoError(t, errors.Join(os.Chmod("untimed/bin", 0o700), os.Chmod("untimed/frozen/file", 0o600)))
+		}
 	})
 
 	t.Run("a failure leaves nothing", func(t *testing.T) {

@@ -58,7 +58,8 @@ type ScanOptions struct {
 // Source is a scanned directory, for client.SaveTree. It reads the files again that the cluster needs.
 type Source struct {
 	client.TreeSource
-	root *os.Root
+	root   *os.Root
+	hashed []hashRecord
 }
 
 // Close releases the directory.
@@ -115,10 +116,9 @@ func (s *scanner) scanRoot(ctx context.Context, source *Source) error {
 	if err := s.workers.Wait(); err != nil {
 		return err
 	}
-	var hashed []hashRecord
-	s.appendEntries(source, &top, &hashed)
-	if s.Cache != nil && !s.known.isEqual(hashed) {
-		s.Cache.writeIndex(s.root.Name(), hashed)
+	s.appendEntries(source, &top)
+	if s.Cache != nil && !s.known.isEqual(source.hashed) {
+		s.Cache.writeIndex(s.root.Name(), source.hashed)
 	}
 	source.Proofs = map[client.Fingerprint][]byte{}
 	for fingerprint, proof := range s.proofs.Range {
@@ -130,7 +130,7 @@ func (s *scanner) scanRoot(ctx context.Context, source *Source) error {
 	return nil
 }
 
-func (s *scanner) appendEntries(source *Source, entry *scannedEntry, hashed *[]hashRecord) {
+func (s *scanner) appendEntries(source *Source, entry *scannedEntry) {
 	if entry.isSkipped && s.OnSkip != nil {
 		s.OnSkip(entry.Path)
 	}
@@ -141,10 +141,10 @@ func (s *scanner) appendEntries(source *Source, entry *scannedEntry, hashed *[]h
 		source.Times = append(source.Times, entry.modified)
 	}
 	if entry.version != (fileVersion{}) {
-		*hashed = append(*hashed, hashRecord{entry.version, entry.Fingerprint})
+		source.hashed = append(source.hashed, hashRecord{entry.version, entry.Fingerprint})
 	}
 	for index := range entry.children {
-		s.appendEntries(source, &entry.children[index], hashed)
+		s.appendEntries(source, &entry.children[index])
 	}
 }
 

@@ -24,6 +24,8 @@ type staging struct {
 	// prefix is that of the names of all staging directories for the same target.
 	prefix string
 	root   *os.Root
+	// handle is root as a descriptor. Unlike lock, it is open on every file system.
+	handle *os.File
 	// lock tells other extractions that it is in use.
 	lock *os.File
 	// absentName is the name of the target in outer, or empty if outer is the target.
@@ -57,6 +59,9 @@ func createStaging(target string) (_ *staging, err error) {
 	if err == nil {
 		s.root, err = s.outer.OpenRoot(s.name)
 	}
+	if err == nil {
+		s.handle, err = s.root.Open(".")
+	}
 	if err != nil {
 		_ = s.outer.Remove(unlockedName)
 		s.close()
@@ -72,16 +77,35 @@ func (s *staging) lockAndRename(unlockedName string) error {
 	return s.outer.Rename(unlockedName, s.name)
 }
 
+// findKeptModeBits creates a file with all permission bits, and returns those that it has got. Subdirectories inherit the
+// default ACL, so the result holds for all entries.
+func (s *staging) findKeptModeBits() (fs.FileMode, error) {
+	probe, err := s.root.OpenFile(stagingPrefix, createFlags, fs.ModePerm)
+	if err != nil {
+		return 0, err
+	}
+	info, err := probe.Stat()
+	if err = errors.Join(err, probe.Close(), s.root.Remove(stagingPrefix)); err != nil {
+		return 0, err
+	}
+	return info.Mode().Perm(), nil
+}
+
 // close removes the staging directory, unless it marks a target that has a part of the tree.
 func (s *staging) close() {
-	if s.root != nil {
-		_ = s.root.Close()
-	}
+	s.closeRoot()
 	if !s.isMerging {
 		_ = removeAll(s.outer, s.name) // Otherwise the next extraction does.
 	}
 	_ = s.lock.Close()
 	_ = s.outer.Close()
+}
+
+// closeRoot may be repeated. Windows can neither rename nor remove an open directory.
+func (s *staging) closeRoot() {
+	if _ = s.handle.Close(); s.root != nil {
+		_ = s.root.Close()
+	}
 }
 
 // commit moves the entries into the target, and calls finish for directories in reverse. The first is the root.
@@ -104,7 +128,7 @@ func (s *staging) commit(
 	}
 	if s.absentName != "" {
 		err := finishSubdirectories(s.root)
-		if _ = s.root.Close(); err == nil {
+		if s.closeRoot(); err == nil {
 			err = finish(s.outer, s.name, directories[0])
 		}
 		if err == nil {
@@ -127,7 +151,7 @@ func (s *staging) commit(
 	if err := finishSubdirectories(s.outer); err != nil {
 		return err
 	}
-	_ = s.root.Close()
+	s.closeRoot()
 	if err := removeAll(s.outer, s.name); err != nil {
 		return err
 	}

@@ -9,8 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func getVersion(info fs.FileInfo) fileVersion {
-	status := info.Sys().(*syscall.Stat_t)
+func getVersion(info fs.FileInfo) fileVersion { return extractVersion(info.Sys().(*syscall.Stat_t)) }
+
+func extractVersion(status *syscall.Stat_t) fileVersion {
 	return fileVersion{int64(status.Dev), int64(status.Ino), status.Size, status.Mtim.Nano(), status.Ctim.Nano()}
 }
 

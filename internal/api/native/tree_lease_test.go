@@ -290,7 +290,9 @@ func checkBlockReads(t *testing.T, _, job, _ caller) {
 	job.readBlock(413, lease, slices.Repeat([]wire.TreeSelection{{EntryCount: 8}}, wire.MaxTreeItems/8+1)...)
 
 	lease, _ = job.openLease("team/blocks", "")
-	job.readBlock(413, lease, wire.TreeSelection{FirstIndex: 1, EntryCount: 1})
+	large := generateText(50, 1<<20+1)
+	require.True(t, large == job.readBlock(200, lease, wire.TreeSelection{FirstIndex: 1, EntryCount: 1}))
+	job.readBlock(413, lease, wire.TreeSelection{FirstIndex: 1, EntryCount: 2})
 	job.readBlock(413, lease, slices.Repeat([]wire.TreeSelection{{FirstIndex: 2, EntryCount: 1}}, 9)...)
 }
 
@@ -327,7 +329,7 @@ func checkNodeRefusals(t *testing.T, root, _, _ caller) {
 	} {
 		require.Contains(t, root.expectStatus(refusal.status, "POST tree-lease/stage", refusal.body, lease).body, refusal.cause)
 	}
-	bomb := compression.AppendFrame(nil, make([]byte, wire.MaxBatchBytes+1))
+	bomb := compression.AppendFrame(nil, make([]byte, wire.MaxTreeBodyBytes+1))
 	root.expectStatus(413, "POST tree-lease/stage", string(bomb), lease, "Content-Encoding: zstd")
 	require.Contains(t, root.publishRoot(400, "private/refused", large.nodes[1], lease).body, "not at the root directory")
 }

@@ -26,7 +26,10 @@ const (
 	nodeItemCost = 512
 )
 
-var treeItemsLimit = newBatchLimit(wire.MaxTreeItems)
+var treeItemsLimit = api.BodyLimit{
+	MaxSize: wire.MaxTreeBodyBytes, MemoryFactor: 1,
+	ErrTooLarge: fmt.Errorf("%w: a request has at most %d items and %d bytes", core.ErrTooLarge, wire.MaxTreeItems, wire.MaxTreeBodyBytes),
+}
 
 // readTreeItems decodes a body that is a sequence of arrays, and may be compressed.
 func readTreeItems[Item any, Pointer interface {
@@ -64,8 +67,8 @@ func decodeContentEncoding(r *http.Request, body []byte) ([]byte, error) {
 	if isCompressed, err := parseContentEncoding(r); !isCompressed {
 		return body, err
 	}
-	size := compression.GetDeclaredSize(body, wire.MaxBatchBytes)
-	if size > wire.MaxBatchBytes {
+	size := compression.GetDeclaredSize(body, wire.MaxTreeBodyBytes)
+	if size > wire.MaxTreeBodyBytes {
 		return nil, treeItemsLimit.ErrTooLarge
 	}
 	memory := admission.NewReservation(r.Context())
@@ -74,7 +77,7 @@ func decodeContentEncoding(r *http.Request, body []byte) ([]byte, error) {
 	}
 	decoded, err := compression.DecompressBlock(body, make([]byte, size))
 	if err != nil {
-		return nil, fmt.Errorf("%w: the body is not one zstd frame of at most %d bytes: %w", core.ErrInvalid, wire.MaxBatchBytes, err)
+		return nil, fmt.Errorf("%w: the body is not one zstd frame of at most %d bytes: %w", core.ErrInvalid, wire.MaxTreeBodyBytes, err)
 	}
 	return decoded, nil
 }

@@ -8,12 +8,16 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/tree"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
+	"github.com/wutong-build/dedupvol/internal/platform/compression"
 )
 
 // ReadBlock returns the concatenated bytes that selections name in version, as zstd frames that nobody may change.
@@ -28,6 +32,9 @@ func (c *Cache) ReadBlock(ctx context.Context, version *trees.Version, selection
 		if err != nil {
 			return nil, err
 		}
+		if len(contents) == 1 && size > wire.MaxPackedFileSize {
+			return readStoredFrames(ctx, version, contents[0])
+		}
 		return compressBlock(ctx, size, func(data []byte) ([]byte, error) {
 			output := bytes.NewBuffer(data)
 			for _, outcome := range version.ReadContents(ctx, contents, false) {
@@ -38,6 +45,31 @@ func (c *Cache) ReadBlock(ctx context.Context, version *trees.Version, selection
 			return output.Bytes(), nil
 		})
 	})
+}
+
+// readStoredFrames returns the frames of file without compressing it again.
+func readStoredFrames(ctx context.Context, version *trees.Version, file tree.Content) ([]byte, error) {
+	memory := admission.NewReservation(ctx)
+	defer memory.Release()
+	if err := memory.Grow(ctx, file.Size); err != nil {
+		return nil, err
+	}
+	body, err := version.OpenContent(ctx, file, volume.Range{Length: file.Size, AcceptsZstd: true})
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	_, isFramed := body.(volume.FrameReader).DescribeFrames()
+	pooled := buffer.New(int(file.Size))
+	defer pooled.Release()
+	output := bytes.NewBuffer(pooled.Data[:0])
+	if _, err := io.Copy(output, body); err != nil {
+		return nil, err
+	}
+	if isFramed {
+		return bytes.Clone(output.Bytes()), nil
+	}
+	return slices.Concat(compression.FrameRawBlock(output.Bytes())...), nil
 }
 
 func writeOutcome(output io.Writer, outcome *volume.ReadOutcome) (err error) {
@@ -76,16 +108,20 @@ func selectContents(
 			switch {
 			case err != nil:
 				return nil, 0, err
-			case member.Size > wire.MaxPackedFileSize:
-				return nil, 0, fmt.Errorf("%w: member %q has %d bytes, and a block has files of at most %d; use GET",
+			case member.Size > wire.MaxPackedFileSize && (len(selections) > 1 || selection.EntryCount > 1):
+				return nil, 0, fmt.Errorf("%w: member %q has %d bytes, and a file of over %d must be selected alone",
 					core.ErrTooLarge, member.Path, member.Size, wire.MaxPackedFileSize)
 			case member.Size > 0:
 				contents, size = append(contents, getContent(&member)), size+member.Size
 			}
 		}
 	}
-	if size > wire.MaxTreeReadBytes {
-		return nil, 0, fmt.Errorf("%w: the selections have %d bytes, over %d", core.ErrTooLarge, size, wire.MaxTreeReadBytes)
+	maxSize := int64(wire.MaxTreeReadBytes)
+	if len(contents) == 1 {
+		maxSize = wire.MaxTreeReadFileSize
+	}
+	if size > maxSize {
+		return nil, 0, fmt.Errorf("%w: the selections have %d bytes, over %d", core.ErrTooLarge, size, maxSize)
 	}
 	return contents, size, nil
 }

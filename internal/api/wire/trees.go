@@ -34,13 +34,16 @@ const (
 	LeaseEndedCode = "lease_ended"
 )
 
-// The limits of one request of StageRoute or TreeReadRoute. Its body may have the Content-Encoding zstd, and has at most
-// MaxBatchBytes both before and after it is decoded. No file in it or in its response exceeds MaxPackedFileSize.
+// The limits of one request of StageRoute or TreeReadRoute. Its body may have the Content-Encoding zstd, and no file in it
+// exceeds MaxPackedFileSize. A larger file must be the only one in its response.
 const (
+	// MaxTreeBodyBytes limits the body both before and after it is decoded.
+	MaxTreeBodyBytes = 16 << 20
 	// MaxTreeItems limits the items of a request, and the entries of all its selections.
 	MaxTreeItems = 4096
-	// MaxTreeReadBytes limits the decoded response.
-	MaxTreeReadBytes = 8 << 20
+	// MaxTreeReadBytes limits the decoded response, and MaxTreeReadFileSize one that has a single file.
+	MaxTreeReadBytes    = 8 << 20
+	MaxTreeReadFileSize = 16 << 20
 
 	TreeItemFieldCount      = 6
 	TreeSelectionFieldCount = 4
