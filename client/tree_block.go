@@ -105,19 +105,26 @@ func (t *Tree) readBlock(ctx context.Context, items []blockItem, buffer []byte) 
 }
 
 func (t *Tree) downloadBlock(ctx context.Context, items []blockItem, buffer []byte) (contents [][]byte, _ error) {
-	body := encodeSelections(items)
-	err := t.lease.use(ctx, func(ctx context.Context) error {
-		call := &request{method: http.MethodPost, route: wire.TreeReadRoute, header: http.Header{}, data: body}
-		call.header.Set("Content-Type", wire.PackedContentType)
-		call.isLong, call.isStateless = true, true
-		call.firstEndpoint = t.client.selectEndpointByKey(items[0].Fingerprint)
-		reply, err := t.client.sendRequest(ctx, call)
-		if err == nil {
-			contents, err = splitBlock(reply.data, items, buffer)
-		}
+	err := t.requestBlock(ctx, items[0].Fingerprint, encodeSelections(items), func(frames []byte) (err error) {
+		contents, err = splitBlock(frames, items, buffer)
 		return err
 	})
 	return contents, err
+}
+
+// requestBlock sends the encoded selections in body to the node that key selects, and passes the response to accept.
+func (t *Tree) requestBlock(ctx context.Context, key Fingerprint, body []byte, accept func(frames []byte) error) error {
+	return t.lease.use(ctx, func(ctx context.Context) error {
+		call := &request{method: http.MethodPost, route: wire.TreeReadRoute, header: http.Header{}, data: body}
+		call.header.Set("Content-Type", wire.PackedContentType)
+		call.isLong, call.isStateless = true, true
+		call.firstEndpoint = t.client.selectEndpointByKey(key)
+		reply, err := t.client.sendRequest(ctx, call)
+		if err != nil {
+			return err
+		}
+		return accept(reply.data)
+	})
 }
 
 // encodeSelections joins the selections of neighboring files.
@@ -133,21 +140,26 @@ func encodeSelections(items []blockItem) (body []byte) {
 	return body
 }
 
-func splitBlock(frames []byte, items []blockItem, buffer []byte) (contents [][]byte, _ error) {
-	size := measureBlock(items) - decoderSlack
+// decodeBlock decodes frames into buffer, and requires size bytes.
+func decodeBlock(frames, buffer []byte, size int64) ([]byte, error) {
 	decoded := decodeInto(frames, buffer[:0])
-	if decoded.err != nil {
-		return nil, decoded.err
-	}
-	if int64(len(decoded.unread)) != size {
+	if decoded.err == nil && int64(len(decoded.unread)) != size {
 		return nil, fmt.Errorf("the response has %d bytes, expected %d", len(decoded.unread), size)
 	}
+	return decoded.unread, decoded.err
+}
+
+func splitBlock(frames []byte, items []blockItem, buffer []byte) (contents [][]byte, _ error) {
+	remaining, err := decodeBlock(frames, buffer, measureBlock(items)-decoderSlack)
+	if err != nil {
+		return nil, err
+	}
 	for _, item := range items {
-		data := decoded.unread[:item.Size:item.Size]
+		data := remaining[:item.Size:item.Size]
 		if actual := Fingerprint(sha256.Sum256(data)); actual != item.Fingerprint {
 			return nil, fmt.Errorf("%w: received SHA-256 %s, expected %s", ErrHashMismatch, actual, item.Fingerprint)
 		}
-		contents, decoded.unread = append(contents, data), decoded.unread[item.Size:]
+		contents, remaining = append(contents, data), remaining[item.Size:]
 	}
 	return contents, nil
 }

@@ -287,10 +287,11 @@ func TestTrees(t *testing.T) {
 
 	t.Run("wrong bytes fail the read, and the tar stream", func(t *testing.T) {
 		saveFiles(t, job, "job/short", testFiles{"a": []byte("right")}, "")
+		response := "wrong"
 		wrong := newJob(t, func(w http.ResponseWriter, r *http.Request) bool {
 			if r.URL.Path == wire.TreeReadRoute {
 				encoder, _ := getEncoder()
-				_, _ = w.Write(encoder.EncodeAll([]byte("wrong"), nil))
+				_, _ = w.Write(encoder.EncodeAll([]byte(response), nil))
 			}
 			return r.URL.Path == wire.TreeReadRoute
 		})
@@ -299,6 +300,10 @@ func TestTrees(t *testing.T) {
 		require.ErrorIs(t, opened.WriteTar(ctx, &output, members), ErrHashMismatch)
 		_, err := readTar(&output)
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+		digest := sha256.Sum256([]byte("ig"))
+		response = "ro" + string(digest[:])
+		_, err = opened.ReadRange(ctx, members[1], 1, 2)
+		require.ErrorIs(t, err, ErrHashMismatch)
 	})
 
 	t.Run("a save replaces damaged files", func(t *testing.T) {

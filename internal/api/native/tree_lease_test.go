@@ -293,6 +293,18 @@ func checkBlockReads(t *testing.T, _, job, _ caller) {
 	large := generateText(50, 1<<20+1)
 	require.True(t, large == job.readBlock(200, lease, wire.TreeSelection{FirstIndex: 1, EntryCount: 1}))
 	job.readBlock(413, lease, wire.TreeSelection{FirstIndex: 1, EntryCount: 2})
+	selectRange := func(index, offset, length int64) wire.TreeSelection {
+		return wire.TreeSelection{FirstIndex: index, EntryCount: 1, Offset: offset, Length: length}
+	}
+	digest := sha256.Sum256([]byte(large[1<<20-9:]))
+	require.Equal(t, large[1<<20-9:]+string(digest[:]), job.readBlock(200, lease, selectRange(1, 1<<20-9, 10)))
+	for _, invalid := range []wire.TreeSelection{
+		selectRange(1, 1<<20, 2), selectRange(1, -1, 2), selectRange(1, 1, 0), selectRange(0, 0, 1), selectRange(3, 0, 1), {Length: 1},
+	} {
+		job.readBlock(400, lease, invalid)
+	}
+	job.readBlock(400, lease, selectRange(1, 0, 1), selectRange(1, 1, 1))
+	job.readBlock(413, lease, selectRange(1, 0, wire.MaxTreeReadBytes+1))
 	job.readBlock(413, lease, slices.Repeat([]wire.TreeSelection{{FirstIndex: 2, EntryCount: 1}}, 9)...)
 }
 

@@ -28,6 +28,11 @@ func (c *Cache) ReadBlock(ctx context.Context, version *trees.Version, selection
 		request, _ = selections[index].MarshalMsg(request) // never fails for this type
 	}
 	return c.getBlock(ctx, sha256.Sum256(request), func() ([]byte, error) {
+		if err := checkSelections(selections, version.File.Tree.EntryCount); err != nil {
+			return nil, err
+		} else if hasRange(selections) {
+			return readRange(ctx, version, selections)
+		}
 		contents, size, err := selectContents(ctx, version, selections)
 		if err != nil {
 			return nil, err
@@ -90,9 +95,6 @@ func selectContents(
 ) (contents []tree.Content, size int64, _ error) {
 	reader, err := version.NewReader(ctx)
 	if err != nil {
-		return nil, 0, err
-	}
-	if err := checkSelections(selections, version.File.Tree.EntryCount); err != nil {
 		return nil, 0, err
 	}
 	for _, selection := range selections {

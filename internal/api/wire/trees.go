@@ -46,7 +46,7 @@ const (
 	MaxTreeReadFileSize = 16 << 20
 
 	TreeItemFieldCount      = 6
-	TreeSelectionFieldCount = 4
+	TreeSelectionFieldCount = 6
 )
 
 // The body of UploadRoute may have the Content-Encoding zstd, and then states the size of its content in SizeHeader.
@@ -118,6 +118,9 @@ type TreeSelection struct {
 	// Otherwise it selects the encoding of the node of Level that has the entry at Path.
 	Level int
 	Path  string
+	// A positive Length selects that many bytes of one file from Offset, followed by their SHA-256. The request must have
+	// no other selection.
+	Offset, Length int64
 }
 
 // TreeMember is one line in the listing of a tree.

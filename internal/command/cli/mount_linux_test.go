@@ -56,6 +56,23 @@ func TestMount(t *testing.T) {
 		requireFailure(t, "mount --prefetch-list other tree mounted -- true", "not a prefetch list")
 	})
 
+	t.Run("a large file is downloaded whole only if much of it is read", func(t *testing.T) {
+		image := make([]byte, 32<<20+1)
+		_, _ = random.Read(image)
+		require.NoError(t, os.CopyFS("images", fstest.MapFS{"image": {Data: image}}))
+		requireSuccess(t, "put --tree images images")
+		const mount = "mount --cache-dir image-cache images mounted -- "
+		countCached := func() string {
+			output, err := runShell(t, "find image-cache -size +1M | wc -l")
+			require.NoError(t, err, output)
+			return strings.TrimSpace(output)
+		}
+		require.True(t, string(image[len(image)-5000:]) == requireSuccess(t, mount+"tail -c 5000 mounted/image"))
+		require.Equal(t, "0", countCached())
+		requireSuccess(t, mount+"cmp images/image mounted/image")
+		require.Equal(t, "1", countCached())
+	})
+
 	t.Run("the version outlives its path and a node, and a lost file gives EIO", func(t *testing.T) {
 		require.NoError(t, os.WriteFile("source/lost", lost, 0o600))
 		requireSuccess(t, "put --tree --times source tree")

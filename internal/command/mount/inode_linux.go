@@ -1,11 +1,9 @@
 package mount
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"path"
 	"sync"
 	"sync/atomic"
@@ -29,15 +27,19 @@ type entry struct {
 	mount    *Mount
 	modified time.Time
 	children []*entry
-	wasRead  atomic.Bool
+	// wasRead means that a read has needed the whole file.
+	wasRead atomic.Bool
 	// prefetched is nil, or is closed once the prefetch has passed the file.
 	prefetched  chan struct{}
 	prefetchEnd sync.Once
 
 	mutex sync.Mutex
-	// content is loaded by the first read, and released by the last of openCount handles.
+	// content and chunks are loaded by reads, and released by the last of openCount handles.
 	content   io.ReaderAt
+	chunks    []chunk
 	openCount int
+	// chunkCount counts all downloads of chunks.
+	chunkCount int64
 }
 
 func (e *entry) finishPrefetch() { e.prefetchEnd.Do(func() { close(e.prefetched) }) }
@@ -53,49 +55,6 @@ func (e *entry) describe(attributes *fuse.Attr) {
 	}
 	attributes.Nlink = 1 // For a directory, this tells find that the number of subdirectories is unknown.
 	attributes.SetTimes(&e.modified, &e.modified, &e.modified)
-}
-
-// getContent repeats a download that has failed for an earlier read.
-func (e *entry) getContent() (_ io.ReaderAt, err error) {
-	if e.wasRead.Store(true); e.prefetched != nil {
-		<-e.prefetched
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.content == nil {
-		e.content, err = e.loadContent()
-	}
-	return e.content, err
-}
-
-func (e *entry) loadContent() (io.ReaderAt, error) {
-	reader, err := e.mount.source.OpenFile(e.mount.ctx, *e.TreeMember)
-	if err != nil {
-		return nil, err
-	}
-	if cached, isCached := reader.(*os.File); isCached {
-		return cached, nil
-	}
-	defer reader.Close()
-	if e.Size <= client.MaxBatchFileSize {
-		data := make([]byte, e.Size)
-		if _, err := io.ReadFull(reader, data); err != nil {
-			return nil, err
-		}
-		return bytes.NewReader(data), nil
-	}
-	spool, err := os.CreateTemp("", "dedupvol-mount-")
-	if err != nil {
-		return nil, err
-	}
-	if err = os.Remove(spool.Name()); err == nil {
-		_, err = io.Copy(spool, reader)
-	}
-	if err != nil {
-		_ = spool.Close()
-		return nil, err
-	}
-	return spool, nil
 }
 
 // inode serves an entry for as long as the kernel remembers it.
@@ -151,11 +110,7 @@ type handle struct{ *entry }
 
 func (h *handle) Read(_ context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	buffer = buffer[:max(min(int64(len(buffer)), h.Size-offset), 0)]
-	content, err := h.getContent()
-	if err == nil {
-		_, err = io.ReadFull(io.NewSectionReader(content, offset, int64(len(buffer))), buffer)
-	}
-	if err != nil {
+	if err := h.readAt(buffer, offset); err != nil {
 		h.mount.options.OnError(fmt.Errorf("read %q: %w", h.Path, err))
 		return nil, syscall.EIO
 	}
@@ -169,7 +124,7 @@ func (h *handle) Release(context.Context) syscall.Errno {
 		if file, isFile := h.content.(io.Closer); isFile {
 			_ = file.Close()
 		}
-		h.content = nil
+		h.content, h.chunks = nil, nil
 	}
 	return 0
 }

@@ -1,5 +1,5 @@
-// Package mount serves a tree as a read-only FUSE file system. It loads all names at once, and each file at its first
-// read. A read returns bytes of a file whose whole SHA-256 was verified, or EIO.
+// Package mount serves a tree as a read-only FUSE file system. It loads all names at once, and each file or chunk at its
+// first read. A read returns verified bytes, or EIO.
 package mount
 
 import (
@@ -149,7 +149,7 @@ func (m *Mount) Stop() error {
 	return fmt.Errorf("unmount %q: %w", m.directory, err)
 }
 
-// ListRead returns the paths within Part of the files that were read, for the Prefetch of a later mount.
+// ListRead returns the paths within Part of the files that were read whole, for the Prefetch of a later mount.
 func (m *Mount) ListRead() (names []string) {
 	for _, candidate := range m.ordered {
 		if candidate.wasRead.Load() {
