@@ -23,7 +23,7 @@ const (
 	// contentDirectory has a subdirectory for the first byte of each fingerprint. Nothing outside it is ever evicted.
 	contentDirectory = "content-1"
 	// ledgerName is a file with one byte for each ledgerUnit bytes that the cache may use. Its size is a counter that
-	// concurrent processes can raise without a lock, by appending.
+	// concurrent processes can raise by appending, under a shared lock. An eviction has the exclusive one.
 	ledgerName = "usage-1"
 	ledgerUnit = 64 << 10
 	// diskBlockSize is what a file system allocates at least.
@@ -38,7 +38,10 @@ const (
 	useTimeResolution = time.Minute
 )
 
-var errTooLargeToCache = errors.New("the content is too large for the cache")
+var (
+	errTooLargeToCache = errors.New("the content is too large for the cache")
+	errEvicting        = errors.New("another process is evicting contents")
+)
 
 // Cache is a client.ContentCache in a directory that concurrent processes may share. It evicts the least recently used
 // contents. It shares no inode with an extracted file, so a job that edits its files does not change it.
@@ -61,7 +64,7 @@ func OpenCache(directory string, maxSize int64) (*Cache, error) {
 	if err == nil {
 		err = c.extendLedger(0) // The limit may be lower than before.
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errEvicting) {
 		return nil, fmt.Errorf("open the cache: %w", err)
 	}
 	return c, nil
@@ -147,26 +150,25 @@ func (c *Cache) reserveSpace(size int64) error {
 
 // extendLedger adds size to the ledger. If that then exceeds the limit, it evicts contents and corrects the ledger.
 func (c *Cache) extendLedger(size int64) error {
-	ledger, err := os.OpenFile(filepath.Join(c.directory, ledgerName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+	ledger, err := os.OpenFile(filepath.Join(c.directory, ledgerName), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666)
 	if err != nil {
 		return err
 	}
 	defer ledger.Close()
+	if isLockedByOther(ledger, false) {
+		return errEvicting
+	}
 	if _, err := ledger.Write(make([]byte, size/ledgerUnit)); err != nil {
 		return err
 	}
-	before, err := ledger.Stat()
-	if err != nil || before.Size()*ledgerUnit <= c.maxSize {
+	if info, err := ledger.Stat(); err != nil || info.Size()*ledgerUnit <= c.maxSize {
 		return err
+	}
+	if isLockedByOther(ledger, true) {
+		return errEvicting
 	}
 	usedSize := c.evictContents(c.maxSize - c.maxSize/evictionDivisor - size)
-	after, err := ledger.Stat()
-	if err != nil {
-		return err
-	}
-	// What other processes have reserved meanwhile stays counted.
-	unitCount := roundUp(usedSize+size, ledgerUnit)/ledgerUnit + max(after.Size()-before.Size(), 0)
-	return os.Truncate(ledger.Name(), unitCount)
+	return os.Truncate(ledger.Name(), roundUp(usedSize+size, ledgerUnit)/ledgerUnit)
 }
 
 // evictContents removes the least recently used contents beyond keptSize, and returns the size of the others.

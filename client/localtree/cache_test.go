@@ -22,7 +22,7 @@ const testContentSize = 256 << 10
 func addContent(t *testing.T, cache *Cache, name string) client.Fingerprint {
 	fingerprint := sha256.Sum256([]byte(name))
 	output, err := cache.Create(fingerprint, testContentSize)
-	if assert.NoError(t, err) {
+	if !errors.Is(err, errEvicting) && assert.NoError(t, err) {
 		_, err = output.Write(make([]byte, testContentSize))
 		assert.NoError(t, errors.Join(err, output.Close()))
 	}

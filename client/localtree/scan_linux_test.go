@@ -33,6 +33,19 @@ func scanDirectory(t *testing.T, directory string, options *ScanOptions) *Source
 	return source
 }
 
+func TestCacheReservesNothingDuringAnEviction(t *testing.T) {
+	cache := openTestCache(t)
+	ledger, err := os.Open(filepath.Join(cache.directory, ledgerName))
+	require.NoError(t, err)
+	require.False(t, isLockedByOther(ledger, true))
+	_, err = OpenCache(cache.directory, MinCacheSize)
+	require.NoError(t, err)
+	_, err = cache.Create(client.Fingerprint{1}, 1)
+	require.ErrorIs(t, err, errEvicting, "the evicting process would overwrite the reservation")
+	require.NoError(t, ledger.Close())
+	require.FileExists(t, cache.getName(addContent(t, cache, "content")))
+}
+
 func openTestCache(t *testing.T) *Cache {
 	cache, err := OpenCache(t.TempDir(), MinCacheSize)
 	require.NoError(t, err)

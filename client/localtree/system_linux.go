@@ -1,6 +1,7 @@
 package localtree
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"syscall"
@@ -52,6 +53,16 @@ func readBootID() (string, error) {
 
 // tryLock holds a lock until file is closed.
 func tryLock(file *os.File) bool { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil }
+
+// isLockedByOther takes a lock until file is closed, unless another process prevents that. It never waits, since that
+// process may be paused. A file system without locks prevents nothing.
+func isLockedByOther(file *os.File, isExclusive bool) bool {
+	kind := unix.LOCK_SH
+	if isExclusive {
+		kind = unix.LOCK_EX
+	}
+	return errors.Is(unix.Flock(int(file.Fd()), kind|unix.LOCK_NB), unix.EWOULDBLOCK)
+}
 
 func setSymlinkTime(directory *os.Root, name string, modified time.Time) error {
 	opened, err := directory.Open(".")

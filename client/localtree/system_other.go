@@ -18,4 +18,5 @@ func recordsChanges(*os.File) bool                     { return false }
 func hasNoWriter(*os.File) bool                        { return false }
 func readBootID() (string, error)                      { return "", errors.ErrUnsupported }
 func tryLock(*os.File) bool                            { return false }
+func isLockedByOther(*os.File, bool) bool              { return false }
 func setSymlinkTime(*os.Root, string, time.Time) error { return nil }
