@@ -109,14 +109,9 @@ func waitForMountEnd(ctx context.Context, command *cli.Command, mounted *mount.M
 		return err
 	}
 	fmt.Fprintf(command.Root().ErrWriter, "mounted %q\n", command.Args().Get(1))
-	unmounted := make(chan struct{})
-	go func() {
-		mounted.Wait()
-		close(unmounted)
-	}()
 	select {
 	case <-ctx.Done():
-	case <-unmounted:
+	case <-mounted.Done():
 	}
 	return nil
 }

@@ -3,11 +3,13 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path"
 	"strings"
 	"sync"
@@ -21,8 +23,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/tree"
 )
 
-// attributeLifetime is long because nothing in a mount changes.
-const attributeLifetime = 365 * 24 * time.Hour
+const (
+	// attributeLifetime is long because nothing in a mount changes.
+	attributeLifetime = 365 * 24 * time.Hour
+	// unmountTimeout bounds the time from an unmount to the end of the server.
+	unmountTimeout = 5 * time.Second
+)
 
 // Options holds the parameters of Start.
 type Options struct {
@@ -42,6 +48,7 @@ type Mount struct {
 	source    *client.Tree
 	directory string
 	server    *fuse.Server
+	done      chan struct{}
 	// ctx is that of all downloads. The kernel interrupts a read for any signal, which must not abandon its download.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -53,7 +60,7 @@ type Mount struct {
 
 // Start returns once directory has the tree. source must stay open until the mount has ended.
 func Start(ctx context.Context, source *client.Tree, directory string, options Options) (_ *Mount, err error) {
-	m := &Mount{options: options, source: source, directory: directory}
+	m := &Mount{options: options, source: source, directory: directory, done: make(chan struct{})}
 	if err := m.loadEntries(ctx); err != nil {
 		return nil, err
 	}
@@ -73,6 +80,10 @@ func Start(ctx context.Context, source *client.Tree, directory string, options O
 		m.cancel()
 		return nil, fmt.Errorf("mount on %q: %w", directory, err)
 	}
+	go func() {
+		m.server.Wait()
+		close(m.done)
+	}()
 	return m, nil
 }
 
@@ -131,22 +142,37 @@ func (m *Mount) startPrefetch() {
 	})
 }
 
-// Wait returns once the directory is unmounted.
-func (m *Mount) Wait() { m.server.Wait() }
+// Done returns a channel that is closed once the directory is unmounted.
+func (m *Mount) Done() <-chan struct{} { return m.done }
 
 // Stop unmounts the directory if it is still mounted. A program that still uses it gets errors.
 func (m *Mount) Stop() error {
 	m.cancel()
 	m.prefetcher.Wait()
-	err := m.server.Unmount()
+	select {
+	case <-m.done:
+		return nil
+	default:
+	}
+	if m.server.Unmount() == nil {
+		return nil
+	}
+	err := unix.Unmount(m.directory, unix.MNT_DETACH)
+	if errors.Is(err, unix.EPERM) {
+		var output []byte
+		if output, err = exec.CommandContext(context.WithoutCancel(m.ctx), "fusermount3", "-uz", "--", m.directory).CombinedOutput(); err != nil {
+			err = fmt.Errorf("%w: %s", err, bytes.TrimSpace(output))
+		}
+	}
 	if err == nil {
 		return nil
 	}
-	// EINVAL means that it is not mounted.
-	if detachErr := unix.Unmount(m.directory, unix.MNT_DETACH); detachErr == nil || errors.Is(detachErr, unix.EINVAL) {
+	select {
+	case <-m.done: // Another program has just unmounted it.
 		return nil
+	case <-time.After(unmountTimeout):
+		return fmt.Errorf("unmount %q: %w", m.directory, err)
 	}
-	return fmt.Errorf("unmount %q: %w", m.directory, err)
 }
 
 // ListRead returns the paths within Part of the files that were read whole, for the Prefetch of a later mount.
