@@ -69,6 +69,20 @@ func TestTrees(t *testing.T) {
 		}
 	})
 
+	t.Run("an S3 bucket holds trees", func(t *testing.T) {
+		storage, restored := startCluster(t), startCluster(t)
+		bucket, err := OpenStore("s3://backups/nightly", storage.serveS3(storage.handler.ServeHTTP))
+		require.NoError(t, err)
+		options, _ := newOptions(bucket)
+		options.Parallelism = 8
+		first := source.createBackup(options)
+		require.EqualValues(t, 2, first.TreeCount)
+		require.Zero(t, source.createBackup(options).CopiedCount)
+		require.NoError(t, Verify(t.Context(), first, options))
+		require.NoError(t, restored.restoreLatest(options, RestoreMode{}))
+		require.Equal(t, source.readTar("team/same"), restored.readTar("team/same"))
+	})
+
 	t.Run("another version stays without --overwrite", func(t *testing.T) {
 		target.saveFile("team/tree", "other")
 		require.Error(t, target.restoreLatest(options, RestoreMode{}))
