@@ -107,3 +107,9 @@ The delay used to reset after 1,280 normal samples in a row. It now resets by ti
 A recovered node does take its leaderships back early. Each leader with more leaderships hands one over after a random delay of up to 0.1 s for each replica on its voters' nodes, which is some seconds, unless the
 node would then have the higher load. A short verdict therefore costs two elections for each leadership. We added no second delay there: a recovered node proves itself only under its work, and the recovery delay already bounds
 the repetitions.
+
+## Noisy neighbors
+
+On 400 hosts the doubling delay left 142 elections a minute at a steady peak, after 25 verdicts. Which resource gives those verdicts, how long do its slow periods last, and does a handover
+pay for itself in that time? One machine has no neighbors that differ between nodes. So 96 hosts on 24 VMs run the design peak with a build that logs every sample, which we replay against other rules. The
+same run logs the rounds of the watermark, to show why it times out and why `status` reports `cleanup_failing` after a fill.
