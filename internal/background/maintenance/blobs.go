@@ -88,11 +88,12 @@ func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info, lookUp en
 // selectBelowWatermark returns those of the unlisted blobs that no link can bring to the index anymore.
 // A pending blob that is not due yet comes up again. For any other it returns an error.
 func (s *Service) selectBelowWatermark(ctx context.Context, unlisted []blob.Info) (selected []blob.Info, err error) {
-	// An unlisted blob is rare, so it may raise the watermark ahead of the routine. The saves that this fences retry.
-	dueEpoch := max(s.config.Watermark.GetDueEpoch(), s.getResolveEpoch())
+	dueEpoch := s.config.Watermark.GetDueEpoch()
 	var lastEpoch core.Epoch
 	for _, info := range unlisted {
-		if info.Epoch < dueEpoch {
+		// Every hedged or failed save leaves pending blobs. Any other unlisted blob is rare.
+		mayRaiseEarly := !info.Pending || s.config.Watermark.IsCheapToRaise()
+		if info.Epoch < dueEpoch || mayRaiseEarly && info.Epoch < s.getResolveEpoch() {
 			selected, lastEpoch = append(selected, info), max(lastEpoch, info.Epoch)
 		} else if !info.Pending {
 			err = errNotDue

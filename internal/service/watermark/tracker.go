@@ -87,6 +87,13 @@ func (t *Tracker) GetDueEpoch() core.Epoch {
 	return max(lagging-lagging%step, core.Epoch(t.getKnown().Load()))
 }
 
+// IsCheapToRaise reports whether the namespace has so few shards that routine work may pass GetDueEpoch. In a larger
+// one, some node would do so in every epoch, and fence the saves that rely on IsRecent.
+func (t *Tracker) IsCheapToRaise() bool {
+	const maxShardCount = 16
+	return t.shards.EstimateCount(shard.Namespace) <= maxShardCount
+}
+
 // IsAbove reports whether WaitUntilAbove would return nil without a call.
 func (t *Tracker) IsAbove(epoch core.Epoch) bool { return core.Epoch(t.getKnown().Load()) > epoch }
 
