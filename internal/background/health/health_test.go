@@ -58,3 +58,13 @@ func TestReferencesAreHealthyOtherHostsOfTheOwnZoneFirst(t *testing.T) {
 	}
 	require.Equal(t, []core.Member{members[7], members[0], members[3]}, listReferences(members[1], members))
 }
+
+func TestLateTimersDiscountTheProbes(t *testing.T) {
+	monitor := Monitor{config: Config{MeasureSchedulingDelay: func() time.Duration { return 10 * time.Microsecond }}}
+	for lateness, expected := range map[time.Duration]time.Duration{
+		timerResolution: 160 * time.Microsecond, 6 * time.Millisecond: 20 * time.Millisecond,
+	} {
+		monitor.processorSample.Store(&ProcessorSample{Lateness: lateness})
+		require.Equal(t, expected, monitor.estimateProcessorWait())
+	}
+}

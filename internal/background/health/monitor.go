@@ -31,6 +31,10 @@ const (
 	// schedulingDelaysPerProbe bounds a probe's wait for a processor, as a multiple of the mean wait of a goroutine.
 	// A probe passes through several goroutines and the network poller. See journal/slow-hosts.md.
 	schedulingDelaysPerProbe = 16
+	// That mean omits the time for which the whole process waits, as in a VM. The lateness of timers shows it, beyond
+	// timerResolution, and a probe has about wakeupsPerProbe such waits.
+	wakeupsPerProbe = 4
+	timerResolution = time.Millisecond
 )
 
 // Config holds the dependencies of a Monitor.
@@ -96,10 +100,7 @@ func (m *Monitor) updateVerdicts(ctx context.Context) {
 		if !ok {
 			return
 		}
-		var processorWait time.Duration
-		if m.config.MeasureSchedulingDelay != nil {
-			processorWait = schedulingDelaysPerProbe * m.config.MeasureSchedulingDelay()
-		}
+		processorWait := m.estimateProcessorWait()
 		m.disk.addSample(taken.own.Sync-processorWait, taken.reference.Sync)
 		m.network.addSample(taken.own.RoundTrip-processorWait, taken.reference.RoundTrip)
 		isClear := m.disk.isSlow || m.network.isSlow || m.disk.score+m.network.score == 0
@@ -107,6 +108,17 @@ func (m *Monitor) updateVerdicts(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// estimateProcessorWait returns the part of a probe's duration that says nothing about the disk or the network.
+func (m *Monitor) estimateProcessorWait() (wait time.Duration) {
+	if m.config.MeasureSchedulingDelay != nil {
+		wait = schedulingDelaysPerProbe * m.config.MeasureSchedulingDelay()
+	}
+	if latest := m.processorSample.Load(); latest != nil {
+		wait = max(wait, wakeupsPerProbe*(latest.Lateness-timerResolution))
+	}
+	return wait
 }
 
 func (m *Monitor) publishVerdict(ctx context.Context) {

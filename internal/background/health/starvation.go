@@ -23,8 +23,10 @@ const (
 	// The node's own work explains the lateness from busyUtilization on, if it is workFactor times that of the references.
 	busyUtilization = 1.0 / 3
 	workFactor      = 1.5
-	// starvedSampleCount is the number of consecutive samples that give the verdict. One pause delays at most two.
+	// The verdict needs starvedSampleCount consecutive starved samples, because one pause delays at most two. Their excesses
+	// must add up to starvedExcessSum, because a burst of a neighboring VM ends before a handover could help.
 	starvedSampleCount = 3
+	starvedExcessSum   = 100 * time.Millisecond
 )
 
 // processorMethod returns the last sample of a peer.
@@ -35,11 +37,18 @@ func (s ProcessorSample) computeWork() float64 {
 	return s.Utilization / float64(max(s.ProbeDuration, 1))
 }
 
-// isStarvedBeside compares s with the medians of references, which must not be empty.
-func (s ProcessorSample) isStarvedBeside(references []ProcessorSample) bool {
+// computeExcessLateness returns the lateness that neither the medians of references nor the node's own work explain. It
+// returns 0 unless the sample is starved.
+func (s ProcessorSample) computeExcessLateness(references []ProcessorSample) time.Duration {
+	if len(references) < minReferenceCount {
+		return 0
+	}
 	lateness := findMedian(references, func(sample ProcessorSample) time.Duration { return sample.Lateness })
 	isBusier := s.Utilization >= busyUtilization && s.computeWork() > workFactor*findMedian(references, ProcessorSample.computeWork)
-	return s.Lateness > latenessFactor*lateness+minExcessLateness && !isBusier
+	if excess := s.Lateness - latenessFactor*lateness; excess > minExcessLateness && !isBusier {
+		return excess
+	}
+	return 0
 }
 
 func findMedian[Value cmp.Ordered](samples []ProcessorSample, getValue func(ProcessorSample) Value) Value {
@@ -51,17 +60,19 @@ type starvationVerdict struct {
 	isStarved bool
 	// starvedCount and normalCount are the lengths of the current runs of samples.
 	starvedCount, normalCount int
-	recovery                  recoveryDelay
+	// excessSum covers the current run of starved samples.
+	excessSum time.Duration
+	recovery  recoveryDelay
 }
 
-func (v *starvationVerdict) addSample(isStarved bool) {
-	if isStarved {
-		v.starvedCount, v.normalCount = v.starvedCount+1, 0
+func (v *starvationVerdict) addSample(excess time.Duration) {
+	if excess > 0 {
+		v.starvedCount, v.excessSum, v.normalCount = v.starvedCount+1, v.excessSum+excess, 0
 	} else {
-		v.starvedCount, v.normalCount = 0, v.normalCount+1
+		v.starvedCount, v.excessSum, v.normalCount = 0, 0, v.normalCount+1
 	}
 	switch {
-	case !v.isStarved && v.starvedCount >= starvedSampleCount:
+	case !v.isStarved && v.starvedCount >= starvedSampleCount && v.excessSum >= starvedExcessSum:
 		v.isStarved = true
 		v.recovery.recordVerdict()
 	case v.isStarved && v.normalCount >= v.recovery.sampleCount:
@@ -84,7 +95,7 @@ func (m *Monitor) watchProcessor(ctx context.Context) {
 		if own.Lateness > minExcessLateness {
 			references = m.fetchProcessorSamples(ctx)
 		}
-		current.addSample(len(references) >= minReferenceCount && own.isStarvedBeside(references))
+		current.addSample(own.computeExcessLateness(references))
 		m.isStarved.Store(current.isStarved)
 	}
 }

@@ -25,8 +25,24 @@ func TestLateTimersMeanStarvationUnlessTheLoadExplainsThem(t *testing.T) {
 		"slightly late":            {ProcessorSample{minExcessLateness, 0.2, probe}, ProcessorSample{}, false},
 	} {
 		outlier := ProcessorSample{time.Second, 1, probe}
-		require.Equal(t, test.isStarved, test.own.isStarvedBeside([]ProcessorSample{test.reference, outlier, test.reference}), name)
+		excess := test.own.computeExcessLateness([]ProcessorSample{test.reference, outlier, test.reference})
+		require.Equal(t, test.isStarved, excess > 0, name)
 	}
+}
+
+func TestModerateLatenessGivesTheVerdictOnlyIfItLasts(t *testing.T) {
+	var tested starvationVerdict
+	for range 5 {
+		for range 9 {
+			tested.addSample(10 * time.Millisecond)
+		}
+		tested.addSample(0)
+		require.False(t, tested.isStarved)
+	}
+	for range 10 {
+		tested.addSample(10 * time.Millisecond)
+	}
+	require.True(t, tested.isStarved)
 }
 
 func TestEachRelapseDoublesTheRecovery(t *testing.T) {
@@ -44,7 +60,7 @@ func TestEachRelapseDoublesTheRecovery(t *testing.T) {
 			var tested starvationVerdict
 			for _, sample := range samples {
 				time.Sleep(sampleInterval)
-				tested.addSample(sample == 'x')
+				tested.addSample(map[rune]time.Duration{'x': starvedExcessSum}[sample])
 			}
 			require.Equal(t, isStarved, tested.isStarved, samples)
 		})
