@@ -1723,8 +1723,8 @@ func (z PolicyVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Precondition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBool(o, z.MustExist)
 	o = msgp.AppendBool(o, z.MustNotExist)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Match)))
@@ -1749,7 +1749,6 @@ func (z *Precondition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, (z.ReadRef)[:])
 	o = msgp.AppendBytes(o, (z.CopiedRef)[:])
 	o = msgp.AppendInt64(o, z.MinSize)
-	o = msgp.AppendInt(o, z.DirectoryLength)
 	return
 }
 
@@ -1914,14 +1913,6 @@ func (z *Precondition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.DirectoryLength, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "DirectoryLength")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1944,7 +1935,7 @@ func (z *Precondition) Msgsize() (s int) {
 	for za0007 := range z.NoneMatchETags {
 		s += msgp.StringPrefixSize + len(z.NoneMatchETags[za0007])
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.IntSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size
 	return
 }
 

@@ -174,9 +174,6 @@ type Precondition struct {
 	CopiedRef RefID
 	// MinSize, if positive, requires a file of at least that size. It is checked last, and fails as ReadRef does.
 	MinSize int64
-	// DirectoryLength, if positive, makes a delete keep the creation of the directory whose path has that length. The
-	// coordinator sets it, from Version5 on.
-	DirectoryLength int
 }
 
 // Check returns an error, by default ErrPrecondition, unless p holds for current, which is nil for an absent path.

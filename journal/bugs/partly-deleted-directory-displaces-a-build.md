@@ -13,11 +13,19 @@ build 3 was created after it.
 |---|---|
 | A new link inherits the creations of its directories from a neighbor | It would cover every history, but costs each save a seek on every replica, and the neighbor may be in another shard. |
 | A delete hands its creation to another file of the directory | It needs no table, but a [striped](../hot-ranges.md) directory has its files in 16 shards. |
-| Every delete leaves a row for its parent directory | A row matters to all ancestors, so each emptied directory would need a query and a command, in workloads without any rule. |
-| A delete under a rule with `--keep-last` leaves a row for the directory that the rule counts | Kept. Other deletes cost nothing. |
+| A delete under a rule with `--keep-last` leaves a row for the directory that the rule counts | Built first. Other deletes cost nothing, but a rule knew nothing of the deletes before it, such as those of an earlier rule with only an age. |
+| In addition, no directory that is older than the rule counts | Safe, but a new rule would clean up nothing until N further builds, and its preview would be empty. |
+| In addition, each shard remembers the range of keys that has had deletes | The same in any real cluster, and unpredictable in a small one. |
+| Every delete leaves a row for its parent directory | Kept, and it replaces the first design. |
 
-**Limit.** A rule knows nothing of the deletes from before it was set, or from version 4. It dates those directories by their oldest remaining files, as
-its preview shows. Giving no creation to any directory that is older than the rule would be safe, but a new rule would then clean up nothing.
+**Wrong guess.** We had rejected the last option, because a row matters to all ancestors, and each emptied directory seemed to need a query and a command. Nearly all directories lie within
+one shard, so its leader decides by a local seek, and one log entry a minute lifts 256 rows. A delete gains one read and two writes of the write-back table, and no message.
 
-**Tests.** `TestPartlyDeletedDirectoryDisplacesNoLaterOne`, which now sets its rule before the delete; `TestDirectoryKeepsItsCreationUntilItIsEmpty`; and the
-simulation's mutation `delete-makes-a-directory-new`. `TestDirectoryPartlyDeletedBeforeItsRuleDisplacesNoLaterOne` keeps the original order, and is expected to fail.
+**A second attempt failed** in the model test. Its row held only the lowest creation and the last delete. A directory that was emptied, refilled and partly deleted before the next lift then kept
+its old date. That keeps too much, and could not be modeled exactly. A row now holds up to eight disjoint lifetimes, so the lift only frees space.
+
+**Limits.** Version 4 recorded no deletes, so its directories are dated as it dated them. A deleted file under a nested rule dates the enclosing directory too, which only keeps more. A split can strand one row for each
+directory across its boundary.
+
+**Tests.** `TestPartlyDeletedDirectoryDisplacesNoLaterOne`, `TestDirectoryPartlyDeletedBeforeItsRuleDisplacesNoLaterOne`, `TestDirectoryKeepsItsCreationUntilItIsEmpty`,
+`TestDeletesInEmptiedSubdirectoriesDateOnlyTheirAncestors`, both models, and the simulation's mutation `delete-makes-a-directory-new`.

@@ -1,7 +1,6 @@
 package retention_test
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -223,18 +221,17 @@ func TestPartlyDeletedDirectoryDisplacesNoLaterOne(t *testing.T) {
 	})
 }
 
-// A delete records the creation of its directory only under a rule with KeepLastCount.
 func TestDirectoryPartlyDeletedBeforeItsRuleDisplacesNoLaterOne(t *testing.T) {
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		member := nodetest.Start(t, 3).Nodes[1]
 		saveInOrder(t, member, "ci/1/bin/a", "ci/2/bin/a", "ci/3/bin/a", "ci/1/report")
 		require.NoError(t, member.Volume.Delete(t.Context(), volume.DeleteRequest{Path: "ci/1/bin/a"}))
+		time.Sleep(10 * time.Minute)
 		setRule(t, member, core.Policy{Prefix: "ci/", MaxAge: 30 * time.Second, KeepLastCount: 2})
 		time.Sleep(time.Minute)
-		if countPaths(t, member, "ci/2/") == 0 {
-			violation = errors.New("retention deleted build 2")
-		}
+		require.Equal(t, []core.Path{"ci/1/report", "ci/2/bin/a", "ci/3/bin/a"}, listPaths(t, member, "ci/"))
+		saveInOrder(t, member, "ci/4/bin/a")
+		time.Sleep(time.Minute)
+		require.Equal(t, []core.Path{"ci/1/report", "ci/3/bin/a", "ci/4/bin/a"}, listPaths(t, member, "ci/"))
 	})
-	knownbug.Expect(t, violation)
 }

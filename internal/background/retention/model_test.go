@@ -31,6 +31,11 @@ const (
 // modelFile holds the true times of a path, whether or not the cluster has recorded them. created is zero after a restore.
 type modelFile struct{ created, written, used core.Timestamp }
 
+type deletedFile struct {
+	path             core.Path
+	created, deleted core.Timestamp
+}
+
 // history applies random operations under root, and holds what the documented rules must keep.
 type history struct {
 	t      *testing.T
@@ -39,7 +44,9 @@ type history struct {
 	root   core.Path
 	files  map[core.Path]modelFile
 	rules  map[core.Path]core.Policy
-	log    []string
+	// deleted is in the order of the deletes.
+	deleted []deletedFile
+	log     []string
 
 	// If the round has set a rule for previewedPrefix, that must delete all of previewNow and at most previewLater.
 	previewedPrefix          core.Path
@@ -66,7 +73,7 @@ func (h *history) changeFile() {
 	case exists && choice == 4:
 		h.logOperation("delete", path)
 		require.NoError(h.t, h.member.Volume.Delete(ctx, volume.DeleteRequest{Path: path}))
-		delete(h.files, path)
+		h.deleteFile(path)
 		return
 	case choice == 5:
 		h.logOperation("restore", path)
@@ -82,6 +89,21 @@ func (h *history) changeFile() {
 	}
 	file.used = now
 	h.files[path] = file
+}
+
+func (h *history) deleteFile(path core.Path) {
+	h.deleted = append(h.deleted, deletedFile{path, h.files[path].created, core.NewTimestamp(time.Now())})
+	delete(h.files, path)
+}
+
+// findCreation returns the time since which directory has had files, given the creation of its oldest one.
+func (h *history) findCreation(directory core.Path, created core.Timestamp) core.Timestamp {
+	for _, file := range slices.Backward(h.deleted) {
+		if strings.HasSuffix(string(directory), "/") && file.path.HasPrefix(directory) && file.deleted >= created {
+			created = min(created, file.created)
+		}
+	}
+	return created
 }
 
 func (h *history) changeRule() {
@@ -127,7 +149,9 @@ func (h *history) isKeptByCount(path core.Path, rule core.Policy) bool {
 			creations[other] = append(creations[other], file.created)
 		}
 	}
-	maps.DeleteFunc(creations, func(_ string, times []core.Timestamp) bool { return slices.Min(times) < written })
+	maps.DeleteFunc(creations, func(other string, times []core.Timestamp) bool {
+		return h.findCreation(rule.Prefix+core.Path(other), slices.Min(times)) < written
+	})
 	return len(creations) < rule.KeepLastCount || time.Since(written.Time()) < rule.MaxAge
 }
 
@@ -155,7 +179,11 @@ func (h *history) checkDeletes(isFinal bool) {
 			require.NotContains(h.t, h.previewNow, path, log)
 		}
 	}
-	maps.DeleteFunc(h.files, func(path core.Path, _ modelFile) bool { return !slices.Contains(stored, path) })
+	for path := range h.files {
+		if !slices.Contains(stored, path) {
+			h.deleteFile(path)
+		}
+	}
 	h.previewedPrefix = ""
 }
 

@@ -59,9 +59,7 @@ func (v *Volume) sendUnlinks(ctx context.Context, calls []*pathCall[unlink]) {
 	commands := batching.Map(calls, func(call *pathCall[unlink]) namespace.UnlinkCall {
 		header := call.state.Idempotency.buildHeader("delete", call.path, epoch)
 		header.Caller = call.ctx
-		request := call.state.Precondition
-		request.DirectoryLength = len(v.findCountedDirectory(call.path))
-		return namespace.UnlinkCall{Header: header, Request: request}
+		return namespace.UnlinkCall{Header: header, Request: call.state.Precondition}
 	})
 	for rank, err := range v.namespace.UnlinkAll(ctx, commands) {
 		call := calls[rank]
@@ -69,17 +67,4 @@ func (v *Volume) sendUnlinks(ctx context.Context, calls []*pathCall[unlink]) {
 		v.chargeFailedUnlink(call.state.DeleteRequest, err)
 		v.logDelete(call.ctx, call.state.DeleteRequest, err)
 	}
-}
-
-// findCountedDirectory returns the directory of path that a rule with --keep-last counts, or "".
-func (v *Volume) findCountedDirectory(path core.Path) core.Path {
-	rule := v.config.ListPolicies().FindRetention(path)
-	if rule == nil || rule.KeepLastCount == 0 || path.IsHidden() ||
-		!v.config.Router.Endpoint().Versions().IsActive(core.Version5) {
-		return ""
-	}
-	if directory, isInDirectory := (namespace.Siblings{Prefix: rule.Prefix}).FindDirectory(path); isInDirectory {
-		return directory
-	}
-	return ""
 }

@@ -16,7 +16,7 @@ import (
 
 //go:generate go tool msgp -file cutoff.go -o cutoff_gen.go -io=false -tests=false -unexported
 //msgp:vartuple creationRequest creationResponse creation timesResponse
-//msgp:ignore Siblings Cutoffs directoryTimes
+//msgp:ignore Siblings Cutoffs
 
 var (
 	creationQuery = fsm.NewQuery[creationRequest, creationResponse](shard.Namespace, 72).RequireVersion(core.Version5)
@@ -52,7 +52,6 @@ func (c creation) trimStripe() creation { return creation{c.Child.TrimStripe(), 
 type timesResponse struct {
 	Created, LastWrite core.Timestamp
 	ShardEnd           shard.Key
-	Deleted            deletedCreation
 }
 
 // Siblings are the directories and the files directly under Prefix. The marker of the directory Prefix is not one.
@@ -127,31 +126,28 @@ func (c Client) MeasureTimes(
 		if err != nil {
 			return nil, err
 		}
-		for index, directory := range times {
-			if !directory.deleted.isObsolete(directory.remaining) {
-				directory.remaining.Created = min(directory.remaining.Created, directory.deleted.Created)
-			}
-			if directory.remaining.LastWrite != 0 {
-				items[chunk[index]] = directory.remaining
+		// These are read after the links, so a concurrent delete shows in one of the two.
+		histories, err := c.queryHistories(ctx, chunk)
+		if err != nil {
+			return nil, err
+		}
+		for index, remaining := range times {
+			remaining.Created = histories[index].deleted.findCreation(remaining.Created)
+			if remaining.LastWrite != 0 {
+				items[chunk[index]] = remaining
 			}
 		}
 	}
 	return items, nil
 }
 
-// directoryTimes describes the files of a directory. remaining.LastWrite is zero if it has none.
-type directoryTimes struct {
-	remaining core.RetentionItem
-	deleted   deletedCreation
-}
-
-// queryTimes takes the ranges of each directory.
-func (c Client) queryTimes(ctx context.Context, directories [][]keyRange) ([]directoryTimes, error) {
+// queryTimes takes the ranges of each directory. LastWrite is zero for one without files.
+func (c Client) queryTimes(ctx context.Context, directories [][]keyRange) ([]core.RetentionItem, error) {
 	var ranges []keyRange
 	var owners []int
-	times := make([]directoryTimes, len(directories))
+	times := make([]core.RetentionItem, len(directories))
 	for owner, parts := range directories {
-		times[owner].remaining.Created = math.MaxInt64
+		times[owner].Created = math.MaxInt64
 		for _, keys := range parts {
 			ranges, owners = append(ranges, keys), append(owners, owner)
 		}
@@ -166,8 +162,7 @@ func (c Client) queryTimes(ctx context.Context, directories [][]keyRange) ([]dir
 			return nil, errs[index]
 		}
 		for _, response := range responses[index] {
-			part := core.RetentionItem{Created: response.Created, LastWrite: response.LastWrite}
-			times[owner] = directoryTimes{times[owner].remaining.Merge(part), times[owner].deleted.merge(response.Deleted)}
+			times[owner] = times[owner].Merge(core.RetentionItem{Created: response.Created, LastWrite: response.LastWrite})
 		}
 	}
 	return times, nil
@@ -285,11 +280,7 @@ func (u *usageIndexes) serveTimes(
 	for index := 0; index < len(blocks) && blocks[index].maxLastWrite > item.LastWrite; index++ {
 		addBlock(blocks[index])
 	}
-	return timesResponse{
-		Created: item.Created, LastWrite: item.LastWrite, ShardEnd: getShardEnd(reader),
-		// These are read after the links, so a concurrent delete shows in one of the two.
-		Deleted: sumDeletedCreations(reader, keyRange{start, min(*end, getShardEnd(reader))}),
-	}, nil
+	return timesResponse{Created: item.Created, LastWrite: item.LastWrite, ShardEnd: getShardEnd(reader)}, nil
 }
 
 // refuseRankQuery answers the queries by which the nodes of core.Version4 rank the children of a prefix. Their scan then

@@ -333,8 +333,8 @@ func (z *creationResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *timesResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Created.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Created")
@@ -348,11 +348,6 @@ func (z *timesResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.ShardEnd.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ShardEnd")
-		return
-	}
-	o, err = z.Deleted.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Deleted")
 		return
 	}
 	return
@@ -391,14 +386,6 @@ func (z *timesResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Deleted.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Deleted")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -413,6 +400,6 @@ func (z *timesResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *timesResponse) Msgsize() (s int) {
-	s = 1 + z.Created.Msgsize() + z.LastWrite.Msgsize() + z.ShardEnd.Msgsize() + z.Deleted.Msgsize()
+	s = 1 + z.Created.Msgsize() + z.LastWrite.Msgsize() + z.ShardEnd.Msgsize()
 	return
 }

@@ -9,17 +9,22 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *deletedCreation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Created.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Created")
-		return
-	}
-	o, err = z.LastDelete.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "LastDelete")
-		return
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lifetimes)))
+	for za0001 := range z.Lifetimes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Lifetimes[za0001].Start.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lifetimes", za0001, "Start")
+			return
+		}
+		o, err = z.Lifetimes[za0001].End.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lifetimes", za0001, "End")
+			return
+		}
 	}
 	o = msgp.AppendInt(o, z.DirectoryLength)
 	return
@@ -34,18 +39,49 @@ func (z *deletedCreation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Created.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Created")
+			err = msgp.WrapError(err, "Lifetimes")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+		if cap(z.Lifetimes) >= int(zb0002) {
+			z.Lifetimes = (z.Lifetimes)[:zb0002]
+		} else {
+			z.Lifetimes = make([]lifetime, zb0002)
 		}
-		bts, err = z.LastDelete.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LastDelete")
-			return
+		for za0001 := range z.Lifetimes {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lifetimes", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Lifetimes[za0001].Start.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lifetimes", za0001, "Start")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Lifetimes[za0001].End.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lifetimes", za0001, "End")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -72,6 +108,391 @@ func (z *deletedCreation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *deletedCreation) Msgsize() (s int) {
-	s = 1 + z.Created.Msgsize() + z.LastDelete.Msgsize() + msgp.IntSize
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Lifetimes {
+		s += 1 + z.Lifetimes[za0001].Start.Msgsize() + z.Lifetimes[za0001].End.Msgsize()
+	}
+	s += msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *deletedCreationsResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted)))
+	for za0001 := range z.Deleted {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted[za0001].Lifetimes)))
+		for za0002 := range z.Deleted[za0001].Lifetimes {
+			// array header, size 2
+			o = append(o, 0x92)
+			o, err = z.Deleted[za0001].Lifetimes[za0002].Start.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Deleted", za0001, "Lifetimes", za0002, "Start")
+				return
+			}
+			o, err = z.Deleted[za0001].Lifetimes[za0002].End.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Deleted", za0001, "Lifetimes", za0002, "End")
+				return
+			}
+		}
+		o = msgp.AppendInt(o, z.Deleted[za0001].DirectoryLength)
+	}
+	o = msgp.AppendBool(o, z.HasLinks)
+	o, err = z.ShardEnd.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ShardEnd")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *deletedCreationsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deleted")
+			return
+		}
+		if cap(z.Deleted) >= int(zb0002) {
+			z.Deleted = (z.Deleted)[:zb0002]
+		} else {
+			z.Deleted = make([]deletedCreation, zb0002)
+		}
+		for za0001 := range z.Deleted {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deleted", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deleted", za0001, "Lifetimes")
+					return
+				}
+				if cap(z.Deleted[za0001].Lifetimes) >= int(zb0004) {
+					z.Deleted[za0001].Lifetimes = (z.Deleted[za0001].Lifetimes)[:zb0004]
+				} else {
+					z.Deleted[za0001].Lifetimes = make([]lifetime, zb0004)
+				}
+				for za0002 := range z.Deleted[za0001].Lifetimes {
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Deleted", za0001, "Lifetimes", za0002)
+						return
+					}
+					for zb0005 > 0 {
+						bts, err = z.Deleted[za0001].Lifetimes[za0002].Start.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Deleted", za0001, "Lifetimes", za0002, "Start")
+							return
+						}
+						if zb0005--; zb0005 == 0 {
+							break
+						}
+						bts, err = z.Deleted[za0001].Lifetimes[za0002].End.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Deleted", za0001, "Lifetimes", za0002, "End")
+							return
+						}
+						if zb0005--; zb0005 == 0 {
+							break
+						}
+						for ; zb0005 > 0; zb0005-- {
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Deleted[za0001].DirectoryLength, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deleted", za0001, "DirectoryLength")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasLinks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLinks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ShardEnd.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShardEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *deletedCreationsResponse) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Deleted {
+		s += 1 + msgp.ArrayHeaderSize
+		for za0002 := range z.Deleted[za0001].Lifetimes {
+			s += 1 + z.Deleted[za0001].Lifetimes[za0002].Start.Msgsize() + z.Deleted[za0001].Lifetimes[za0002].End.Msgsize()
+		}
+		s += msgp.IntSize
+	}
+	s += msgp.BoolSize + z.ShardEnd.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *lifetime) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Start.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
+		return
+	}
+	o, err = z.End.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *lifetime) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Start.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.End.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *lifetime) Msgsize() (s int) {
+	s = 1 + z.Start.Msgsize() + z.End.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *liftRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Expected.Lifetimes)))
+	for za0001 := range z.Expected.Lifetimes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Expected.Lifetimes[za0001].Start.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Expected", "Lifetimes", za0001, "Start")
+			return
+		}
+		o, err = z.Expected.Lifetimes[za0001].End.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Expected", "Lifetimes", za0001, "End")
+			return
+		}
+	}
+	o = msgp.AppendInt(o, z.Expected.DirectoryLength)
+	o = msgp.AppendInt(o, z.DirectoryLength)
+	o = msgp.AppendBool(o, z.StaysQueued)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *liftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expected")
+			return
+		}
+		for zb0002 > 0 {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expected", "Lifetimes")
+				return
+			}
+			if cap(z.Expected.Lifetimes) >= int(zb0003) {
+				z.Expected.Lifetimes = (z.Expected.Lifetimes)[:zb0003]
+			} else {
+				z.Expected.Lifetimes = make([]lifetime, zb0003)
+			}
+			for za0001 := range z.Expected.Lifetimes {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Expected", "Lifetimes", za0001)
+					return
+				}
+				for zb0004 > 0 {
+					bts, err = z.Expected.Lifetimes[za0001].Start.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Expected", "Lifetimes", za0001, "Start")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					bts, err = z.Expected.Lifetimes[za0001].End.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Expected", "Lifetimes", za0001, "End")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					for ; zb0004 > 0; zb0004-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Expected.DirectoryLength, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expected", "DirectoryLength")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DirectoryLength, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DirectoryLength")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StaysQueued, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StaysQueued")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *liftRequest) Msgsize() (s int) {
+	s = 1 + 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Expected.Lifetimes {
+		s += 1 + z.Expected.Lifetimes[za0001].Start.Msgsize() + z.Expected.Lifetimes[za0001].End.Msgsize()
+	}
+	s += msgp.IntSize + msgp.IntSize + msgp.BoolSize
 	return
 }

@@ -28,9 +28,7 @@ func TestDirectoryKeepsItsCreationUntilItIsEmpty(t *testing.T) {
 				listing, err := f.Nodes[0].Volume.List(t.Context(), core.ListRequest{Prefix: directory})
 				require.NoError(t, err)
 				for _, file := range listing.Files[:len(listing.Files)-keptCount] {
-					require.NoError(t, f.client.UnlinkAll(t.Context(), []namespace.UnlinkCall{{
-						Header: fsm.Header{Key: shard.Key(file.Path)}, Request: core.Precondition{DirectoryLength: len(directory)},
-					}})[0])
+					require.NoError(t, f.client.UnlinkAll(t.Context(), []namespace.UnlinkCall{{Header: fsm.Header{Key: shard.Key(file.Path)}}})[0])
 				}
 				time.Sleep(3 * time.Minute)
 			}
@@ -48,5 +46,44 @@ func TestDirectoryKeepsItsCreationUntilItIsEmpty(t *testing.T) {
 			require.NoError(t, err)
 			require.False(t, hasRows, directory)
 		}
+	})
+}
+
+func TestDeletesInEmptiedSubdirectoriesDateOnlyTheirAncestors(t *testing.T) {
+	runStripeTest(t, 20, func(t *testing.T, f stripeFixture) {
+		link := func(path core.Path) core.Timestamp {
+			time.Sleep(time.Second)
+			require.NoError(t, f.client.LinkFiles(t.Context(), []core.File{{Path: path}}))
+			return core.NewTimestamp(time.Now())
+		}
+		unlink := func(path core.Path) {
+			time.Sleep(time.Second)
+			require.NoError(t, f.client.UnlinkPaths(t.Context(), []core.Path{path}))
+		}
+		requireCreation := func(directory core.Path, expected core.Timestamp) {
+			times, err := f.client.MeasureTimes(t.Context(), namespace.Siblings{}, []core.Path{directory})
+			require.NoError(t, err)
+			require.Equal(t, expected, times[directory].Created, directory)
+		}
+		first := link("a/b/c/d/1")
+		link("a/report")
+		unlink("a/b/c/d/1")
+		second := link("a/b/2")
+		link("a/b/3")
+		unlink("a/b/2")
+		for _, hasEmptiedRow := range []bool{true, false} {
+			hasRows, err := f.client.HasDeletedCreation(t.Context(), "a/b/c/")
+			require.NoError(t, err)
+			require.Equal(t, hasEmptiedRow, hasRows)
+			requireCreation("a/", first)
+			requireCreation("a/b/", second)
+			time.Sleep(3 * time.Minute)
+		}
+		unlink("a/b/3")
+		unlink("a/report")
+		time.Sleep(3 * time.Minute)
+		hasRows, err := f.client.HasDeletedCreation(t.Context(), "a/")
+		require.NoError(t, err)
+		require.False(t, hasRows)
 	})
 }

@@ -55,6 +55,6 @@ func (c Client) PrepareStripes(ctx context.Context, keys shard.KeyRange) (commit
 
 // HasDeletedCreation reports whether any shard has a row for the deleted files of directory.
 func (c Client) HasDeletedCreation(ctx context.Context, directory core.Path) (bool, error) {
-	times, err := c.queryTimes(ctx, [][]keyRange{{makePrefixRange(directory)}})
-	return err == nil && times[0].deleted.LastDelete != 0, err
+	histories, err := c.queryHistories(ctx, []core.Path{directory})
+	return err == nil && len(histories[0].deleted.Lifetimes) > 0, err
 }

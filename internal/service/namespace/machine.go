@@ -35,14 +35,14 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 		multiraft.NewOutboxTask(TreeAcquisitions, config.DeliverTreeAcquisitions),
 		multiraft.NewOutboxTask(TreeReleases.SelectRows(isTreeRefAcquired), config.DeliverTreeReleases),
 		collector.runRounds, expireLinks, expireLeases, markTemporaryLinks,
-		config.GetPolicies.followProtections, purgeExpired, forgetCreations, usage.maintainIndex,
+		config.GetPolicies.followProtections, purgeExpired, liftCreations, usage.maintainIndex,
 	}
 	machine := &fsm.Machine{
 		Kind: shard.Namespace, PrimaryTable: linkTable, MergeSetting: mergeProtections,
 		RetainedTables: []fsm.Table{trashTable},
 		RowTypes: fsm.RowTypes{
 			linkTable: &core.File{}, acquisitionTable: &Acquisition{}, trashTable: &TrashedFile{},
-			fsm.SettingTable: &shardSetting{},
+			fsm.SettingTable: &shardSetting{}, deletedCreationTable: &deletedCreation{},
 		},
 		Measure: func(reader *fsm.Reader, key shard.Key, value []byte) shard.Counters {
 			return measureLink(new(decodeLink(reader, key, value)))
@@ -87,7 +87,8 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	oldestQuery.Handle(machine, refuseRankQuery)
 	creationQuery.Handle(machine, usage.serveCreations)
 	timesQuery.Handle(machine, usage.serveTimes)
-	forgetCreationCommand.Handle(machine, applyForgetCreation)
+	deletedCreationsQuery.Handle(machine, serveDeletedCreations)
+	liftCommand.Handle(machine, applyLift)
 	agedQuery.Handle(machine, usage.serveAged)
 	config.handleTrees(machine)
 	return multiraft.HostedMachine{Machine: machine, Tasks: tasks}

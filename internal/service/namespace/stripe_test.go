@@ -169,8 +169,8 @@ func TestScansOfStripedPathsMatchTheModel(t *testing.T) {
 		}
 		now := core.NewTimestamp(time.Now())
 		for _, count := range []int{1, 3, 20} {
-			model.requireCutoffs(t, f.newStaleClient(), namespace.Siblings{Prefix: "ci/", Excluded: []core.Path{"ci/5/"}}, count, now)
-			model.requireCutoffs(t, f.newStaleClient(), namespace.Siblings{Prefix: "ci/3"}, count, now)
+			model.requireCutoffs(t, f.newStaleClient(), namespace.Siblings{Prefix: "ci/", Excluded: []core.Path{"ci/5/"}}, count, now, nil)
+			model.requireCutoffs(t, f.newStaleClient(), namespace.Siblings{Prefix: "ci/3"}, count, now, nil)
 		}
 		var aged []core.Path
 		for client, page, isFirst := f.newStaleClient(), (namespace.AgedPage{}), true; isFirst || page.Next != ""; isFirst = false {

@@ -23,6 +23,12 @@ import (
 // usageModel holds the links of the namespace.
 type usageModel map[core.Path]core.File
 
+// deletedLink is a link that the model had until a time.
+type deletedLink struct {
+	core.File
+	deletedAt core.Timestamp
+}
+
 // measurePrefix returns the total, and the directories directly under prefix, in order.
 func (m usageModel) measurePrefix(prefix core.Path) (total namespace.Usage, directories []namespace.Child) {
 	byPath := map[core.Path]namespace.Child{}
@@ -79,6 +85,7 @@ func (m usageModel) readTimes(t *testing.T, client namespace.Client) {
 
 func (m usageModel) requireCutoffs(
 	t *testing.T, client namespace.Client, siblings namespace.Siblings, count int, now core.Timestamp,
+	deleted []deletedLink,
 ) {
 	prefix := siblings.Prefix
 	directories, files := map[core.Path]core.RetentionItem{}, map[core.Path]core.RetentionItem{}
@@ -96,11 +103,24 @@ func (m usageModel) requireCutoffs(
 			directories[child] = item
 		}
 	}
+	remaining := maps.Clone(directories)
+	for _, link := range slices.Backward(deleted) {
+		if !link.Path.HasPrefix(prefix) {
+			continue
+		}
+		child, _ := siblings.FindDirectory(link.Path)
+		if item, exists := directories[child]; exists && link.deletedAt >= item.Created {
+			item.Created = min(item.Created, link.GetCreated())
+			directories[child] = item
+		}
+	}
 	rule := core.Policy{KeepLastCount: count}
 	computeCutoff := func(items map[core.Path]core.RetentionItem) core.Timestamp {
 		var creations []core.Timestamp
-		for _, item := range items {
-			creations = append(creations, item.Created)
+		for child, item := range items {
+			if remaining[child].Created <= now.Add(core.MaxCreationSkew) { // Otherwise all its files are dated into the future.
+				creations = append(creations, item.Created)
+			}
 		}
 		return rule.ComputeCutoff(creations, now)
 	}
@@ -166,6 +186,7 @@ func TestUsageMatchesModelThroughSplitsRestartsAndMerges(t *testing.T) {
 		client, model, random := namespace.NewClient(cluster.Nodes[0].Router), usageModel{}, rand.New(rand.NewPCG(1, 0))
 		countShards := func() int { return len(cluster.Nodes[0].Router.Map().List(shard.Namespace)) }
 		var times []core.Timestamp
+		var deleted []deletedLink
 		chooseTime := func() core.Timestamp { return times[random.IntN(len(times))] }
 		changeLinks := func(addedCount int, removedFraction float64) {
 			added := generateLinks(random, addedCount)
@@ -177,19 +198,21 @@ func TestUsageMatchesModelThroughSplitsRestartsAndMerges(t *testing.T) {
 			for _, file := range added {
 				model[file.Path] = file
 			}
+			model.readTimes(t, client)
 			var removed []core.Path
 			for _, path := range slices.Sorted(maps.Keys(model)) {
 				if random.Float64() < removedFraction {
 					removed = append(removed, path)
+					deleted = append(deleted, deletedLink{model[path], core.NewTimestamp(time.Now())})
 					delete(model, path)
 				}
 			}
 			require.NoError(t, client.UnlinkPaths(t.Context(), removed))
-			model.readTimes(t, client)
+			time.Sleep(time.Millisecond)
 			for _, prefix := range []core.Path{"", "a", "a/", "a/1", "b/", "b/1/", "c/", "c/7", "c/7/", "d"} {
 				model.requireUsage(t, client, prefix)
 				siblings := namespace.Siblings{Prefix: prefix, Excluded: []core.Path{prefix + "1", prefix + "2/x/5"}[:random.IntN(3)]}
-				model.requireCutoffs(t, client, siblings, 1+random.IntN(40), chooseTime().Add(-core.MaxCreationSkew))
+				model.requireCutoffs(t, client, siblings, 1+random.IntN(40), chooseTime().Add(-core.MaxCreationSkew), deleted)
 				model.requireAged(t, client, prefix, chooseTime())
 			}
 		}

@@ -134,8 +134,8 @@ func (c *retentionClient) replaceFiles() {
 		}
 		file.isChecked = true
 		file.deletion = c.timeRequest(func(ctx context.Context, n *node.Node) error {
-			if n.Mirror.ListPolicies().FindRetention(file.path) == nil || !n.Endpoint.Versions().IsActive(core.Version5) {
-				return errRuleUnknown
+			if !n.Endpoint.Versions().IsActive(core.Version5) {
+				return core.ErrVersionInactive
 			}
 			return n.Volume.Delete(ctx, volume.DeleteRequest{Path: file.path})
 		})
