@@ -26,6 +26,8 @@ type Endpoint struct {
 	silence      *SilenceDetector
 	// outdatedPeers maps a core.NodeID to the time.Time of its last frame that lacked the active version.
 	outdatedPeers sync.Map
+	// returnPaths maps a core.NodeID to the ReturnPath of its last message.
+	returnPaths sync.Map
 	// handlers maps a method name to its callHandler, messageHandler or streamHandler, and a
 	// Method to its typed handler, for local calls.
 	handlers sync.Map
@@ -101,12 +103,7 @@ func (e *Endpoint) ServeCall(ctx context.Context, request []byte) []byte {
 }
 
 // ServeMessage implements Handler.
-func (e *Endpoint) ServeMessage(message []byte) {
-	var header requestHeader
-	if handler, body, err := acceptRequest[messageHandler](e, message, &header); err == nil {
-		handler(header.getSender(), body)
-	}
-}
+func (e *Endpoint) ServeMessage(message []byte) { e.ServeMessageWithPath(message, nil) }
 
 // ServeStream implements Handler.
 func (e *Endpoint) ServeStream(ctx context.Context, frames FrameStream) {

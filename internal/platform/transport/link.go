@@ -240,6 +240,10 @@ func (l *link) readResponses(conn *connection) error {
 			if result := l.takePending(f.tag); result != nil {
 				result <- f.payload
 			}
+		case f.frameType == frameMessage:
+			if s := l.transport.server.Load(); s != nil {
+				s.handler.ServeMessage(f.payload)
+			}
 		case f.frameType != frameKeepalive:
 			return newFrameTypeError(f)
 		}

@@ -37,6 +37,7 @@ func (t *Transport) Serve(listener net.Listener, handler rpc.Handler) error {
 	defer context.AfterFunc(t.ctx, func() { _ = listener.Close() })()
 
 	s := &server{Transport: t, handler: handler}
+	t.server.Store(s)
 	for t.ctx.Err() == nil {
 		switch raw, err := listener.Accept(); {
 		case err == nil:
@@ -92,18 +93,33 @@ func (s *server) serveLink(conn *connection) error {
 	}
 	conn.socket.onBulkRead = func() { end.markUsed() }
 	end.attachConnection(conn)
-	end.cancel(s.readRequests(conn, func(reply frame) {
-		end.markUsed()
-		end.sendFrame(reply, math.MaxInt)
-	}))
+	end.cancel(s.readRequests(end))
 	return context.Cause(end.ctx)
 }
 
-func (s *server) readRequests(conn *connection, sendReply func(frame)) error {
+// Reply implements rpc.DuplexTransport.
+func (t *Transport) Reply(address string, path rpc.ReturnPath, message []byte) {
+	end := path.(*linkEnd)
+	if end.ctx.Err() != nil || len(message) > rpc.MaxFrameSize {
+		t.Send(address, message)
+		return
+	}
+	end.markUsed()
+	end.sendFrame(frame{frameType: frameMessage, payload: message}, messageQueueLimit)
+}
+
+func (s *server) readRequests(end *linkEnd) error {
+	sendReply := func(reply frame) {
+		end.markUsed()
+		end.sendFrame(reply, math.MaxInt)
+	}
+	duplex, isDuplex := s.handler.(rpc.DuplexHandler)
 	for {
-		switch f, err := conn.readFrame(nil); {
+		switch f, err := end.conn.readFrame(nil); {
 		case err != nil:
 			return err
+		case f.frameType == frameMessage && isDuplex:
+			duplex.ServeMessageWithPath(f.payload, end)
 		case f.frameType == frameMessage:
 			s.handler.ServeMessage(f.payload)
 		case f.frameType == frameKeepalive:

@@ -55,6 +55,8 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	workers    workerPool
 	monitor    linkMonitor
+	// server is nil until Serve. Its handler also gets the messages that servers return on links.
+	server atomic.Pointer[server]
 
 	mu    sync.Mutex
 	links map[string]*link

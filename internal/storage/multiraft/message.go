@@ -65,7 +65,11 @@ func sendMessage(endpoint *rpc.Endpoint, outbound outboundMessage) {
 		name = raftpb.MessageType_name[outbound.message.Type]
 	}
 	counters.RaftMessages.WithLabelValues(name).Inc()
-	messageMethod.Send(endpoint, outbound.node, outbound.message)
+	if sentType := outbound.message.getType(); sentType == raftpb.MsgAppResp || sentType == raftpb.MsgHeartbeatResp {
+		messageMethod.Reply(endpoint, outbound.node, outbound.message)
+	} else {
+		messageMethod.Send(endpoint, outbound.node, outbound.message)
+	}
 }
 
 // serveMessage queues a message for its replica, or asks the sender for a snapshot that creates it.

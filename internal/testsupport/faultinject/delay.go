@@ -12,8 +12,8 @@ import (
 const maxDelayedMessages = 1 << 16
 
 type delayedMessage struct {
-	payload []byte
-	due     time.Time
+	send func()
+	due  time.Time
 }
 
 func (t *faultyTransport) getDelay(address string) time.Duration {
@@ -31,7 +31,7 @@ func (t *faultyTransport) delayFrame(ctx context.Context, address string) {
 }
 
 // sendDelayed keeps the messages to address in order, also when the delay changes.
-func (t *faultyTransport) sendDelayed(address string, message []byte) {
+func (t *faultyTransport) sendDelayed(address string, send func()) {
 	delay := t.getDelay(address)
 	t.mu.Lock()
 	queue := t.delayQueues[address]
@@ -41,17 +41,17 @@ func (t *faultyTransport) sendDelayed(address string, message []byte) {
 		go func() {
 			for queued := range queue {
 				time.Sleep(time.Until(queued.due))
-				t.Transport.Send(address, queued.payload)
+				queued.send()
 			}
 		}()
 	}
 	t.mu.Unlock()
 	if queue == nil {
-		t.Transport.Send(address, message)
+		send()
 		return
 	}
 	select {
-	case queue <- delayedMessage{message, time.Now().Add(delay)}:
+	case queue <- delayedMessage{send, time.Now().Add(delay)}:
 	default:
 	}
 }

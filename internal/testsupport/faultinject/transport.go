@@ -54,11 +54,19 @@ func (t *faultyTransport) Call(ctx context.Context, address string, request []by
 }
 
 func (t *faultyTransport) Send(address string, message []byte) {
+	t.sendUnlessBlocked(address, func() { t.Transport.Send(address, message) })
+}
+
+func (t *faultyTransport) Reply(address string, path rpc.ReturnPath, message []byte) {
+	t.sendUnlessBlocked(address, func() { t.Transport.(rpc.DuplexTransport).Reply(address, path, message) })
+}
+
+func (t *faultyTransport) sendUnlessBlocked(address string, send func()) {
 	if slices.Contains(t.injector.settings.Load().BlockedDestinations, address) {
 		t.injector.updateCounters(countBlockedFrame)
 		return
 	}
-	t.sendDelayed(address, message)
+	t.sendDelayed(address, send)
 }
 
 func (t *faultyTransport) OpenStream(ctx context.Context, address string) (rpc.FrameStream, error) {
