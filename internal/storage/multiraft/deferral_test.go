@@ -101,7 +101,7 @@ func TestLeaderSleepsDuringADeferralAndRepeatsALostAppend(t *testing.T) {
 		time.Sleep(maxDelay/2 + simulatedRoundTrip)
 		require.Less(c, c.getLastIndex(lagging[0]), c.getLastIndex(1))
 		c.network.Heal()
-		time.Sleep(3 * c.stores[1].config.TickInterval)
+		time.Sleep((lateFollowerTicks + 2) * c.stores[1].config.TickInterval)
 		require.Equal(c, c.getLastIndex(1), c.getLastIndex(lagging[0]))
 	})
 }

@@ -69,8 +69,9 @@ type leadership struct {
 	queuedReads  []*submission
 	readRounds   []readRound
 	readSequence uint64
-	// checkedMark is the work that had started at the last tick or progress check.
+	// checkedMark is the work that had started at checkedAt, the time of the last tick or progress check.
 	checkedMark progressMark
+	checkedAt   time.Time
 	deferral    deferral
 
 	// cancelTasks is nil until the leader has applied an entry of its term.

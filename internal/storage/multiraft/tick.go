@@ -31,6 +31,8 @@ const (
 	stalledDiskTicks = 10
 	// saturatedTicks replaces both on a saturated processor, for which the work waits several times.
 	saturatedTicks = 30
+	// The parameters of computeRepetitionDelay. Both delays are at most about 0.5 s.
+	lateFollowerTicks, repetitionLatencyFactor = 5, 4
 )
 
 // runTicker ticks all replicas at once, so that their heartbeats share writes to the network.
@@ -203,10 +205,20 @@ func (r *replica) checkProgress() {
 		r.awaitsFollowers.Store(false)
 	case r.isOnTime():
 		r.inspectFollowers()
+	case time.Since(r.leadership.checkedAt) < r.computeRepetitionDelay():
 	default:
 		coverage.Mark("idle leader ticked for a late follower")
 		r.handleTick()
 	}
+}
+
+// computeRepetitionDelay returns how long an idle leader waits for incomplete work before it ticks. A tick costs ten
+// frames and repairs only lost messages, whereas most late ones wait for a processor.
+func (r *replica) computeRepetitionDelay() time.Duration {
+	if r.hasCompleted(r.leadership.checkedMark) { // No request waits for the late followers.
+		return lateFollowerTicks * r.store.config.TickInterval
+	}
+	return repetitionLatencyFactor * r.store.endpoint.Silence().GetExcessDelay()
 }
 
 // inspectFollowers updates what the leader derives from its followers' progress.
@@ -214,6 +226,7 @@ func (r *replica) inspectFollowers() {
 	l := r.leadership
 	isOnTime := r.isOnTime() && r.raft.BasicStatus().LeadTransferee == 0
 	l.checkedMark = progressMark{index: max(l.lastIndex, r.last.Index), readSequence: l.readSequence}
+	l.checkedAt = time.Now()
 	isSettled := r.hasCompleted(l.checkedMark)
 	r.replicatedIndex = r.last.Index
 	r.awaitsFollowers.Store(false) // A deferred append sets it again when it leaves, perhaps during this check.
