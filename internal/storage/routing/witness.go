@@ -28,6 +28,9 @@ const (
 	shortReadIndexPeriod = 200 * time.Millisecond
 	longReadIndexPeriod  = 5 * time.Second
 	recurrenceRoundCount = 8
+	// witnessLatencyFactor lengthens the wait for witnesses while calls are slow, to at most about 0.5 s. A chain has twice
+	// the hops of a call, and ReadIndex would have as many.
+	witnessLatencyFactor = 4
 )
 
 var errUnconfirmedTerm = errors.New("no majority has confirmed the leader's term")
@@ -126,12 +129,12 @@ func (r *Router) requestTerm(ctx context.Context, target *route, witness shard.R
 }
 
 // confirmTerm reports whether all witnesses of round are in the term of leader, and no report is from a
-// process that another report shows to be superseded. It waits for as long as a call may take without being late.
+// process that another report shows to be superseded.
 func (r *Router) confirmTerm(round *witnessRound, leader *TermReport) (isConfirmed bool) {
 	defer func() { round.history.recordRound(isConfirmed) }()
 	var timeout <-chan time.Time
 	if len(round.reports) < len(round.witnesses) {
-		timeout = time.After(r.endpoint.Silence().GetSuspicionDelay())
+		timeout = time.After(rpc.SuspicionDelay + witnessLatencyFactor*r.endpoint.Silence().GetExcessDelay())
 	}
 	reports := append(make([]*TermReport, 0, 3), leader)
 	for range round.witnesses {
