@@ -17,6 +17,8 @@ const (
 	leaderProbeTimeout = 150 * time.Millisecond
 	// The parameters of computeBackoffDelay. The longest delay is about 0.5 s.
 	backoffDivisor, backoffLatencyFactor = 2, 4
+	// pingLatencyFactor bounds the wait for the ping of waitForBusyLeader, to at most 260 ms.
+	pingLatencyFactor = 2
 )
 
 // leaderWatch asks the followers of one shard who leads, for all late attempts on its presumed leader.
@@ -86,13 +88,33 @@ func (r *Router) removeWatch(leader watchedLeader, watch *leaderWatch) {
 func (r *Router) pollFollowers(ctx context.Context, leader watchedLeader) {
 	isLeader := func(member shard.Replica) bool { return member.Node == leader.node }
 	followers := slices.DeleteFunc(slices.Clone(leader.route.descriptor.Replicas), isLeader)
-	for watchStart := time.Now(); ctx.Err() == nil; {
+	watchStart := time.Now()
+	r.waitForBusyLeader(ctx, leader.node)
+	for ctx.Err() == nil {
 		start := time.Now()
 		if len(followers) > 0 && r.probeFollower(ctx, leader, followers[rand.IntN(len(followers))].Node) {
 			return
 		}
 		core.Sleep(ctx, max(SuccessorTimeout, r.computeBackoffDelay(start.Sub(watchStart)))-time.Since(start))
 	}
+}
+
+// waitForBusyLeader postpones the first poll while the node's other calls are slow, and more so if leader answers a ping.
+// That costs two frames, which all its shards share, whereas a poll costs up to 17 with the followers' signals and pings.
+func (r *Router) waitForBusyLeader(ctx context.Context, leader core.NodeID) {
+	silence := r.endpoint.Silence()
+	excessDelay := silence.GetExcessDelay()
+	if excessDelay == 0 || silence.IsSilent(leader) {
+		return
+	}
+	if leader != r.endpoint.Self() && !silence.HasRecentFrame(leader) {
+		pingCtx, cancel := context.WithTimeout(ctx, pingLatencyFactor*excessDelay)
+		defer cancel()
+		if silence.CheckSilence(pingCtx, leader) || pingCtx.Err() != nil {
+			return
+		}
+	}
+	core.Sleep(ctx, backoffLatencyFactor*excessDelay)
 }
 
 // computeBackoffDelay returns the pause before a router that has waited for a leader asks again. It is zero while the
