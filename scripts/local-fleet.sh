@@ -8,6 +8,7 @@
 #                   full:  small with shards so full that none merges, and a limit at which none splits
 #                   large: 100 nodes and about 650 shards, for 32 cores
 #                   hot:   24 nodes, each pinned to one of the first 24 cores, which shows a busy host
+#                   fill:  a new cluster of 84 nodes, three on each of the first 28 cores, under fleet-fill
 # --nodes COUNT, --shards COUNT, --rate SAVES_PER_SECOND, --seconds SECONDS   override the preset
 # --binary FILE     the binary of the nodes (bin/dedupvol), which may be of an earlier release
 # --bench FILE      the binary of the load generator (bin/dedupvol)
@@ -39,7 +40,8 @@ case ${options[preset]} in
   full) defaults=(12 500 60 4000 1000000) ;;
   large) defaults=(100 650 500 1500 2400) ;;
   hot) defaults=(24 500 1000 4000 1000000) && export NODE_CPUS=${NODE_CPUS:-$(echo {0..23})} ;;
-  *) echo "unknown preset ${options[preset]}; expected small, full, large or hot" >&2 && exit 2 ;;
+  fill) defaults=(84 0 0 0 1000000) && export NODE_CPUS=${NODE_CPUS:-$(echo {0..27})} ;;
+  *) echo "unknown preset ${options[preset]}; expected small, full, large, hot or fill" >&2 && exit 2 ;;
 esac
 readonly node_count=${options[nodes]:-${defaults[0]}} shard_count=${options[shards]:-${defaults[1]}}
 readonly rate=${options[rate]:-${defaults[2]}} seconds=${options[seconds]:-30}
@@ -87,7 +89,7 @@ write_profile() {
   go tool pprof -proto -output "$1" "$directory"/*.pprof
 }
 
-if [[ ! -e $directory/filled ]]; then
+if ((shard_count > 0)) && [[ ! -e $directory/filled ]]; then
   start_cluster "$fill_split_rows"
   "$BENCH" bench --keep --heap 0 --content-key fleet --duration 10m --clients $((node_count / 3 + 1)) \
     --count $((shard_count * fill_split_rows / 5)) fleet-fill
@@ -99,8 +101,12 @@ wait_until_quiet 'msg="installed snapshot"' 4 40
 echo "set up after $SECONDS s: $("$fleet" status)"
 
 if [[ ${options[profile]:-} ]]; then write_profile "${options[profile]}" & fi
-generator=()
-if [[ ${options[preset]} == hot ]]; then generator=(taskset -c "24-$(($(nproc --all) - 1))"); fi
-"${generator[@]}" "$fleet" phase load "$seconds" "${1:-fleet}" --rate "$rate" "${@:2}" || true # The report repeats a failure.
+generator=() workload=("${1:-fleet}" --rate "$rate")
+case ${options[preset]} in
+  hot) generator=(taskset -c "24-$(($(nproc --all) - 1))") ;;
+  fill) generator=(taskset -c "28-$(($(nproc --all) - 1))") workload=("${1:-fleet-fill}" --clients "$node_count" --count 100000000) ;;
+esac
+"${generator[@]}" "$fleet" phase load "$seconds" "${workload[@]}" "${@:2}" || true # The report repeats a failure.
 wait
+echo "afterwards: $("$fleet" status)"
 "$fleet" report load "$directory"
