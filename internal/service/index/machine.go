@@ -98,5 +98,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 			return location.Blob == id
 		})
 	})
-	return multiraft.HostedMachine{Machine: machine, Tasks: append(config.Tasks, sums.holdCache, collectMargins)}
+	return multiraft.HostedMachine{
+		Machine: machine, Tasks: append(config.Tasks, sums.holdCache, collectMargins), HasScatteredKeys: true,
+	}
 }

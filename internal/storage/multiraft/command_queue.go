@@ -26,6 +26,7 @@ type commandQueue struct {
 	submissions []*submission
 	// unappliedCount is the number of commands in leadership.proposed.
 	unappliedCount int
+	grouping       commandGrouping
 }
 
 func (q *commandQueue) addSubmission(submitted *submission) {
@@ -86,6 +87,7 @@ func (r *replica) proposeRangeChange(submitted *submission) {
 // recordAppliedCommands schedules the proposal of the commands for which batch has made room.
 func (r *replica) recordAppliedCommands(batch []*submission) {
 	queue := &r.leadership.commands
+	queue.grouping.unappliedRequestCount -= countAwaitedRequests(batch)
 	if queue.unappliedCount -= countCommands(batch); len(queue.submissions) > 0 {
 		core.Notify(r.wake)
 	}

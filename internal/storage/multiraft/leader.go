@@ -68,4 +68,6 @@ type Task func(ctx context.Context, leader *Leader)
 type HostedMachine struct {
 	*fsm.Machine
 	Tasks []Task
+	// HasScatteredKeys means that the keys of a client's batch spread over all shards of the kind.
+	HasScatteredKeys bool
 }

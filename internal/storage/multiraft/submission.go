@@ -124,10 +124,12 @@ func (r *replica) acceptSubmissions(submissions []*submission) {
 		case fsm.ChangesDescriptor(&submitted.operations[0]):
 			r.proposeRangeChange(submitted)
 		default:
-			l.commands.addSubmission(submitted)
+			r.queueCommands(submitted)
 		}
 	}
-	r.proposeQueuedCommands(maxUnappliedCommands)
+	if !r.postponeCommands() {
+		r.proposeQueuedCommands(maxUnappliedCommands)
+	}
 	r.startReadRound()
 }
 
@@ -162,6 +164,7 @@ func (r *replica) trackProposal(batch []*submission, isProposed bool) {
 	r.leadership.lastIndex++
 	r.leadership.proposed[r.leadership.lastIndex] = batch
 	r.leadership.commands.unappliedCount += countCommands(batch)
+	r.leadership.commands.grouping.unappliedRequestCount += countAwaitedRequests(batch)
 }
 
 // takeSubmissions distributes the results of the entry at position and returns its submissions.
