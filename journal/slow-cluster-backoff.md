@@ -33,3 +33,28 @@ is beyond the capacity. Compare within a row.
 | The first two; all three | 45; 34 | 2.3; 2.4 | 0; 0 |
 
 We did not repeat the run of 220 nodes at its load. The price is that a leader which pauses during an overload, or within 2 s after one, is suspected up to 0.3 s later, by calculation.
+
+## Three further waits
+
+On 1,000 nodes with 0.4 of a core each, a request took 18 frames instead of 12. Thirty-two nodes on 4 saturated cores showed 16, of which 3.2 were heartbeats and their responses, and about 1.4 polls, signals and pings.
+When other programs took most of those cores, it was 30.
+
+| Cause | Frames | Change |
+|---|---|---|
+| A chain of witnesses has four hops, but had the timeout of a call. | 12 for the repeated query, and for each query of the next 0.2 or 5 s | The timeout is 20 ms plus four times the excess. |
+| An idle leader ticked Raft whenever work was 100 ms old. | 10 for each tick | It waits four times the excess, or 0.5 s if only followers outside the quorum are late. |
+| A late call polled a follower at once. | Up to 17 | The router first pings the leader's node, which all its late calls share. If that answers, the poll waits four times the excess. |
+
+In simulated time, with 110 ms for each message, one write caused 30 Raft messages before and 10 now, and one read 127 and none (`TestLateAnswersOfASlowClusterCauseNoFurtherFrames`).
+
+Real processes gain less. The clusters of [return-path.md](return-path.md#result) got 520 saves a second for 14 s, which just saturated their cores:
+
+| For a request | Without the three | With them |
+|---|---|---|
+| Heartbeats | 0.48; 0.40; 0.37 | 0.28; 0.30; 0.23 |
+| Signals | 0.24; 0.19; 0.18 | 0.20; 0.11; 0.13 |
+| All frames | 14.6; 13.1; 12.9 | 14.2; 13.3; 12.5 |
+| CPU, ms | 3.21; 2.63; 2.79 | 3.41; 2.94; 2.73 |
+
+Only the heartbeats and signals differ by more than the noise. At 180 saves a second, where calls are fast, nothing differs. The three were not measured one by one. A leader that pauses in a saturated cluster is
+now suspected up to 0.26 s later, and one that is cut off notices the loss of its quorum later.
