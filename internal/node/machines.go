@@ -22,7 +22,7 @@ func (n *Node) buildMachines() []multiraft.HostedMachine {
 		DeliverTreeAcquisitions: n.Maintenance.DeliverTreeAcquisitions,
 		DeliverTreeReleases:     n.Maintenance.DeliverTreeReleases,
 	})
-	n.quotas.RegisterCollector(namespaceMachine.Machine)
+	n.quotas.RegisterCollector(&namespaceMachine)
 	return []multiraft.HostedMachine{
 		namespaceMachine,
 		index.NewMachine(index.MachineConfig{

@@ -76,6 +76,10 @@ func (c Client) measurePrefixes(
 func (c Client) queryUsage(
 	ctx context.Context, query usageQuery, request usageRequest, ranges ...keyRange,
 ) ([][]usageResponse, []error) {
+	return newUsageOperation(query, request).callPaths(ctx, c, ranges)
+}
+
+func newUsageOperation(query usageQuery, request usageRequest) rangeOperation[usageRequest, usageResponse] {
 	return rangeOperation[usageRequest, usageResponse]{
 		callBatch: query.CallBatch,
 		newRequest: func(end shard.Key) usageRequest {
@@ -83,7 +87,7 @@ func (c Client) queryUsage(
 			return request
 		},
 		getShardEnd: func(response usageResponse) shard.Key { return response.ShardEnd },
-	}.callPaths(ctx, c, ranges)
+	}
 }
 
 func (u *usageIndexes) serveTotal(

@@ -4,6 +4,7 @@ package quota
 
 import (
 	"github.com/tinylib/msgp/msgp"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -122,6 +123,106 @@ func (z *measurement) Msgsize() (s int) {
 			_ = za0004
 			s += msgp.StringPrefixSize + len(za0003) + msgp.Int64Size
 		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *pollRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ExactPrefixes)))
+	for za0001 := range z.ExactPrefixes {
+		o, err = z.ExactPrefixes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ExactPrefixes", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ChangedPaths)))
+	for za0002 := range z.ChangedPaths {
+		o, err = z.ChangedPaths[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ChangedPaths", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *pollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExactPrefixes")
+			return
+		}
+		if cap(z.ExactPrefixes) >= int(zb0002) {
+			z.ExactPrefixes = (z.ExactPrefixes)[:zb0002]
+		} else {
+			z.ExactPrefixes = make([]core.Path, zb0002)
+		}
+		for za0001 := range z.ExactPrefixes {
+			bts, err = z.ExactPrefixes[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExactPrefixes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChangedPaths")
+			return
+		}
+		if cap(z.ChangedPaths) >= int(zb0003) {
+			z.ChangedPaths = (z.ChangedPaths)[:zb0003]
+		} else {
+			z.ChangedPaths = make([]core.Path, zb0003)
+		}
+		for za0002 := range z.ChangedPaths {
+			bts, err = z.ChangedPaths[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ChangedPaths", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *pollRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.ExactPrefixes {
+		s += z.ExactPrefixes[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.ChangedPaths {
+		s += z.ChangedPaths[za0002].Msgsize()
 	}
 	return
 }

@@ -5,21 +5,31 @@
 //
 // Each node learns the usage of all prefixes with a quota once per pollInterval, and adds its own saves to
 // that. A quota can therefore be exceeded by what the other nodes have accepted since. The leader of the first
-// namespace shard does the measuring, so that its cost does not grow with the number of nodes.
+// namespace shard does the measuring, so that its cost does not grow with the number of nodes. The polls name the paths
+// that have grown, so that it does not grow with the number of shards either.
 package quota
 
 import (
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple measurement
+//msgp:vartuple measurement pollRequest
 
-var measureQuery = fsm.NewQuery[codec.Empty, measurement](shard.Namespace, 50).AllowStale()
+var (
+	// measureQuery is pollQuery with all prefixes exact, for core.Version4.
+	measureQuery = fsm.NewQuery[codec.Empty, measurement](shard.Namespace, 50).AllowStale()
+	pollQuery    = fsm.NewQuery[pollRequest, measurement](shard.Namespace, 51).AllowStale().RequireVersion(core.Version5)
+)
 
-// measurement was taken after its request arrived.
+// pollRequest names what must be measured after its arrival. For the other paths, an earlier measurement will do.
+type pollRequest struct {
+	ExactPrefixes, ChangedPaths []core.Path
+}
+
 type measurement struct {
 	// BytesByPrefix omits a prefix of which a shard did not answer.
 	BytesByPrefix       map[string]int64

@@ -10,10 +10,8 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
-	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
@@ -46,6 +44,9 @@ type Guard struct {
 	// reservedByOwner sums them by Charge.UploadOwner.
 	reservedByPath, reservedByOwner byteCounts
 	abandoned                       []abandonedSave
+	changes                         changeSet
+	// waitersByPath counts the saves that wait for a poll, by Charge.getCoveredPath.
+	waitersByPath byteCounts
 }
 
 // byteCounts has no zero values.
@@ -99,6 +100,7 @@ func NewGuard(router *routing.Router, listPolicies func() core.Policies) *Guard 
 	g := &Guard{router: router, namespace: namespace.NewClient(router), listPolicies: listPolicies}
 	g.polls, g.accounts = newRounds(pollTimeout, g.pollUsage), map[core.Path]*account{}
 	g.reservedByPath, g.reservedByOwner = byteCounts{}, byteCounts{}
+	g.changes, g.waitersByPath = newChangeSet(), byteCounts{}
 	g.abandonedSignal = make(chan struct{}, 1)
 	return g
 }
@@ -132,6 +134,9 @@ type Charge struct {
 	UploadOwner core.Path
 }
 
+// getCoveredPath returns the path whose quotas apply.
+func (c Charge) getCoveredPath() core.Path { return cmp.Or(c.UploadOwner, c.Path) }
+
 // Reserve makes room for a save. It returns core.ErrQuotaExceeded only if the save does not fit a measurement that began
 // after the call, so a delete makes room at once. The node's estimates may count a save twice or a deleted file, so they
 // only delay it. If it gets no such measurement and no room, the error is core.ErrUnavailable.
@@ -141,6 +146,8 @@ func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error)
 	}
 	waiting := waiter{guard: g, ticket: g.lastTicket.Add(1)}
 	defer waiting.leaveAccounts()
+	g.addWaiterCount(charge, 1)
+	defer g.addWaiterCount(charge, -1)
 	deadline := time.Now().Add(contentionTimeout)
 	for {
 		replaced, err := g.measureReplaced(ctx, charge)
@@ -242,6 +249,9 @@ func (r Reservation) Finish(mayHaveLinked bool) {
 	r.guard.mu.Lock()
 	defer r.guard.mu.Unlock()
 	r.guard.addReservedBytes(r.charge, -r.byteCount)
+	if mayHaveLinked {
+		r.guard.recordChange(r.charge)
+	}
 	for _, charged := range r.meters {
 		charged.reserved -= r.byteCount
 		if mayHaveLinked {
@@ -284,7 +294,7 @@ func (r *refusal) buildError(ctx context.Context, growth int64) error {
 // quota, or a usage that is above it, by replaced.ownerSize.
 func (g *Guard) tryReserve(charge Charge, replaced replacement, ticket uint64) (Reservation, *refusal) {
 	var quotas []*core.Policy
-	for policy := range g.listPolicies().Match(cmp.Or(charge.UploadOwner, charge.Path)) {
+	for policy := range g.listPolicies().Match(charge.getCoveredPath()) {
 		if policy.HasQuota() {
 			quotas = append(quotas, policy)
 		}
@@ -362,7 +372,7 @@ func (g *Guard) getAccount(prefix core.Path) *account {
 }
 
 func (g *Guard) pollUsage(ctx context.Context) {
-	accountsBefore, directQuotas := g.resetAccounts()
+	accountsBefore, directQuotas, request := g.resetAccounts()
 	if len(accountsBefore) == 0 {
 		return
 	}
@@ -370,7 +380,7 @@ func (g *Guard) pollUsage(ctx context.Context) {
 	var directTotals map[core.Path]namespace.Usage
 	var directPoll sync.WaitGroup
 	directPoll.Go(func() { directTotals, _ = g.namespace.MeasureQuotas(ctx, directQuotas) })
-	response, _ := measureQuery.Call(ctx, g.router, fsm.Header{}, &codec.Empty{})
+	response := g.callCollector(ctx, &request)
 	directPoll.Wait()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -389,9 +399,9 @@ func (g *Guard) pollUsage(ctx context.Context) {
 	}
 }
 
-// resetAccounts keeps an account for exactly the prefixes with a quota. It returns a copy of each, and
-// the quotas for which a save cannot rely on the collector.
-func (g *Guard) resetAccounts() (copies map[core.Path]account, directQuotas core.Policies) {
+// resetAccounts keeps an account for exactly the prefixes with a quota. It returns a copy of each, the quotas for which
+// a save cannot rely on the collector, and a request that covers all that the copies have added.
+func (g *Guard) resetAccounts() (copies map[core.Path]account, directQuotas core.Policies, _ pollRequest) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	accounts, copies := map[core.Path]*account{}, map[core.Path]account{}
@@ -404,5 +414,5 @@ func (g *Guard) resetAccounts() (copies map[core.Path]account, directQuotas core
 		accounts[policy.Prefix], copies[policy.Prefix] = usage, *usage
 	}
 	g.accounts = accounts
-	return copies, directQuotas
+	return copies, directQuotas, g.takeChanges()
 }
