@@ -67,18 +67,28 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
+// describePathKey spells out the prefix of a stripe. The stripes follow all other paths of users.
+func describePathKey(key Key) string {
+	path := core.Path(key)
+	if stripe := path.GetStripe(); stripe != "" {
+		number := int(stripe[len(stripe)-1]) - int(core.FormatStripe(0)[len(stripe)-1]) + 1
+		return fmt.Sprintf("%q in stripe %d of %d", path.TrimStripe(), number, core.StripeCount)
+	}
+	return fmt.Sprintf("%q", path)
+}
+
 // DescribeRange names the keys of the shard for the operator.
 func (d *Descriptor) DescribeRange() string {
-	noun, verb := "paths", "%q"
+	noun, formatKey := "paths", describePathKey
 	if d.Kind == Index {
-		noun, verb = "index entries of the hashes", "%x"
+		noun, formatKey = "index entries of the hashes", func(key Key) string { return fmt.Sprintf("%x", key) }
 	}
 	start, end := "the first", "the last"
 	if d.Start != "" {
-		start = fmt.Sprintf(verb, d.Start)
+		start = formatKey(d.Start)
 	}
 	if d.End != "" {
-		end = "before " + fmt.Sprintf(verb, d.End)
+		end = "before " + formatKey(d.End)
 	}
 	return fmt.Sprintf("the %s from %s to %s", noun, start, end)
 }
