@@ -13,31 +13,51 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
+// A pass reads the rows of absent receivers too. The next waits delayPerAbsentRow for each, up to maxAbsentRowDelay, unless
+// the deliverable rows reach a quarter of those or of Config.MaxOutboxRows.
+const (
+	delayPerAbsentRow = 10 * time.Millisecond
+	maxAbsentRowDelay = 30 * time.Second
+)
+
 // Delivery performs rows of an Outbox and reports which ones are done.
 type Delivery[Payload any] func(ctx context.Context, rows []fsm.Record[Payload]) (isDone []bool)
 
 // NewOutboxTask returns the Task that passes the rows of outbox to deliver, and removes those that are done.
 func NewOutboxTask[Payload any](outbox fsm.Outbox[Payload], deliver Delivery[Payload]) Task {
-	return newOutboxTask(outbox, deliver, func(*Queue[fsm.Record[Payload]]) {})
+	return newOutboxTask(outbox, deliver, func(*Leader, *Queue[fsm.Record[Payload]]) {})
 }
 
 // NewNodeOutboxTask is NewOutboxTask for rows that name their receiver. While isAbsent holds for all receivers, it
-// reads the rows again only after a write to the outbox. The outbox must have no IsReady.
+// reads the rows again only after a write to the outbox. While others get rows, the passes become rarer as the rows of absent
+// receivers grow. The outbox must have no IsReady.
 func NewNodeOutboxTask(
 	outbox fsm.Outbox[core.NodeID], deliver Delivery[core.NodeID], isAbsent func(core.NodeID) bool,
 ) Task {
-	return newOutboxTask(outbox, deliver, func(queue *Queue[fsm.Record[core.NodeID]]) {
-		receivers, lastReceivers := map[core.NodeID]bool{}, []core.NodeID(nil)
+	return newOutboxTask(outbox, deliver, func(leader *Leader, queue *Queue[fsm.Record[core.NodeID]]) {
+		rowCounts, lastReceivers := map[core.NodeID]int64{}, []core.NodeID(nil)
+		var absentRowCount int64
+		var passEnd time.Time
 		decode, finishPass := queue.Decode, queue.FinishPass
 		queue.Decode = func(reader *fsm.Reader, row fsm.Row, value []byte) fsm.Record[core.NodeID] {
 			record := decode(reader, row, value)
-			receivers[record.Value] = true
+			rowCounts[record.Value]++
 			return record
 		}
 		queue.FinishPass = func() {
 			finishPass()
-			lastReceivers = slices.Collect(maps.Keys(receivers))
-			clear(receivers)
+			lastReceivers, absentRowCount, passEnd = slices.Collect(maps.Keys(rowCounts)), 0, time.Now()
+			for node, count := range rowCounts {
+				if isAbsent(node) {
+					absentRowCount += count
+				}
+			}
+			clear(rowCounts)
+		}
+		queue.IsPostponed = func() bool {
+			dueRowCount := min(absentRowCount, leader.replica.store.config.MaxOutboxRows) / 4
+			return leader.replica.backlog.countDeliverableRows() < dueRowCount &&
+				time.Since(passEnd) < min(time.Duration(absentRowCount)*delayPerAbsentRow, maxAbsentRowDelay)
 		}
 		queue.IsBlocked = func() bool {
 			return !slices.ContainsFunc(lastReceivers, func(node core.NodeID) bool { return !isAbsent(node) })
@@ -47,7 +67,7 @@ func NewNodeOutboxTask(
 
 // newOutboxTask calls configure on the queue of each leadership, before it runs.
 func newOutboxTask[Payload any](
-	outbox fsm.Outbox[Payload], deliver Delivery[Payload], configure func(*Queue[fsm.Record[Payload]]),
+	outbox fsm.Outbox[Payload], deliver Delivery[Payload], configure func(*Leader, *Queue[fsm.Record[Payload]]),
 ) Task {
 	return func(ctx context.Context, leader *Leader) {
 		backlog := &leader.replica.backlog
@@ -76,7 +96,7 @@ func newOutboxTask[Payload any](
 			},
 			FinishPass: func() { setStalledCount(undeliveredCount.Swap(0)) },
 		}
-		configure(&queue)
+		configure(leader, &queue)
 		queue.Run(ctx, leader)
 	}
 }

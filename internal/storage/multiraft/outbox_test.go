@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -46,6 +47,39 @@ func TestRowsOfAnAbsentNodeAreReadOnlyAfterAChange(t *testing.T) {
 		hasReturned.Store(true)
 		time.Sleep(time.Second)
 		require.EqualValues(c, 2, deliveredCount.Load())
+	})
+}
+
+func TestRowsOfAnAbsentNodeAreSeldomReadBesideOthers(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		const absentNode, presentNode core.NodeID = 7, 8
+		const absentRowCount, presentRowCount = 1000, 60
+		var readCount, deliveredCount atomic.Int64
+		task := NewNodeOutboxTask(nodeOutbox, func(_ context.Context, rows []fsm.Record[core.NodeID]) (isDone []bool) {
+			for _, row := range rows {
+				readCount.Add(1)
+				if isDone = append(isDone, row.Value == presentNode); row.Value == presentNode {
+					deliveredCount.Add(1)
+				}
+			}
+			return isDone
+		}, func(node core.NodeID) bool { return node == absentNode })
+		enqueueRow := func(number int, node core.NodeID) {
+			_, err := enqueueNodeCommand.Call(c.Context(), c.router, fsm.Header{Key: shard.Key(strconv.Itoa(number))}, &node)
+			require.NoError(c, err)
+		}
+		for number := range absentRowCount {
+			enqueueRow(number, absentNode)
+		}
+		leader := c.findLeader("")
+		leader.replica.store.group.Go(func() { task(leader.replica.ctx, leader) })
+		for number := range presentRowCount {
+			enqueueRow(absentRowCount+number, presentNode)
+			time.Sleep(time.Second)
+		}
+		time.Sleep(maxAbsentRowDelay)
+		require.EqualValues(c, presentRowCount, deliveredCount.Load())
+		require.Less(c, readCount.Load(), int64(10*absentRowCount))
 	})
 }
 

@@ -40,6 +40,8 @@ type Queue[Item any] struct {
 	// IsBlocked, if not nil, reports whether Process would leave all rows of the last pass in the table. While it does,
 	// and the table is unchanged, Run reads no rows.
 	IsBlocked func() bool
+	// IsPostponed, if not nil, makes Run skip a pass.
+	IsPostponed func() bool
 }
 
 // Run is a Task. It passes over the due rows at intervals, which share the node's ticks. While the table is empty, only
@@ -50,6 +52,9 @@ func (q Queue[Item]) Run(ctx context.Context, leader *Leader) {
 		interval = min(interval, maxQueueInterval/highRateFactor)
 	}
 	for core.Sleep(ctx, core.ComputeTickDelay(interval)) {
+		if q.IsPostponed != nil && q.IsPostponed() {
+			continue
+		}
 		changed := leader.replica.table.WatchTable(q.Table)
 		isEmpty, err := q.processRows(ctx, leader)
 		if q.FinishPass != nil {
