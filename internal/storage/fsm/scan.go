@@ -3,9 +3,12 @@ package fsm
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"iter"
 	"math"
+	"sync"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -13,6 +16,8 @@ import (
 
 // ScanPageSize is the highest number of rows in a page of a scan.
 const ScanPageSize = 512
+
+const scanReadAheadCount = 32
 
 // Record is a decoded row.
 type Record[Value any] struct {
@@ -64,15 +69,63 @@ func ScanKey[Value any, _ codec.Pointer[Value]](
 	return scanRange[Value](ctx, router, shard.Descriptor{Kind: kind, Start: after.Key, End: after.Key + "\x00"}, bounds)
 }
 
-// scanShards yields no empty page.
+// scanShards yields no empty page. It reads up to scanReadAheadCount shards ahead of the caller, two pages of each.
 func scanShards[Value any](
 	ctx context.Context, router *routing.Router, kind shard.Kind, bounds Span,
 ) iter.Seq2[[]Record[Value], error] {
 	return func(yield func([]Record[Value], error) bool) {
-		for records, err := range scanRange[Value](ctx, router, shard.Descriptor{Kind: kind}, bounds) {
-			if (err != nil || len(records) > 0) && !yield(records, err) {
+		var scans sync.WaitGroup
+		defer scans.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var started []<-chan scanResult[Value]
+		for remaining := listScanRanges(router, kind); len(remaining)+len(started) > 0; started = started[1:] {
+			for ; len(remaining) > 0 && len(started) < scanReadAheadCount; remaining = remaining[1:] {
+				results, pages := make(chan scanResult[Value], 1), scanRange[Value](ctx, router, remaining[0], bounds)
+				started = append(started, results)
+				scans.Go(func() { sendPages(ctx, pages, results) })
+			}
+			for result := range started[0] {
+				if !yield(result.records, result.err) || result.err != nil {
+					return
+				}
+			}
+			if ctx.Err() != nil { // The range may have ended early.
+				yield(nil, fmt.Errorf("%w: scan the %s shards: %w", core.ErrUnavailable, kind, ctx.Err()))
 				return
 			}
+		}
+	}
+}
+
+type scanResult[Value any] struct {
+	records []Record[Value]
+	err     error
+}
+
+// listScanRanges divides all keys of kind at the starts of the known shards.
+func listScanRanges(router *routing.Router, kind shard.Kind) []shard.Descriptor {
+	ranges := []shard.Descriptor{{Kind: kind}}
+	for _, known := range router.Map().List(kind) {
+		if known.Start != "" {
+			ranges[len(ranges)-1].End = known.Start
+			ranges = append(ranges, shard.Descriptor{Kind: kind, Start: known.Start})
+		}
+	}
+	return ranges
+}
+
+// sendPages omits the empty ones, and closes results.
+func sendPages[Value any](ctx context.Context, pages iter.Seq2[[]Record[Value], error], results chan<- scanResult[Value]) {
+	defer close(results)
+	for records, err := range pages {
+		if err == nil && len(records) == 0 {
+			continue
+		}
+		select {
+		case results <- scanResult[Value]{records, err}:
+		case <-ctx.Done():
+			return
 		}
 	}
 }
