@@ -12,7 +12,7 @@ func (n *Node) listLeaderTasks() []multiraft.Task {
 	tasks := []multiraft.Task{
 		n.startBalancer(),
 		retention.NewTask(n.Mirror, n.Volume),
-		n.Fsck.NewTask(n.Mirror, n.Control, n.Maintenance),
+		n.Fsck.NewRecheckTask(n.Mirror),
 		n.Fsck.NewComparisonTask(n.Mirror, n.Maintenance),
 	}
 	if n.config.NewFrontEndTask != nil {

@@ -212,6 +212,11 @@ func (n *Node) openServices() (err error) {
 			n.Maintenance.Run(ctx)
 		}
 	})
+	n.startLoop(func(ctx context.Context) {
+		if n.Control.WaitForMembership(ctx) == nil {
+			n.Fsck.RunAudits(ctx, n.Maintenance, n.Shards)
+		}
+	})
 	return nil
 }
 

@@ -3,7 +3,7 @@
 // grow with the data. It also compares the checksums of each shard's replicas (replicas.go).
 //
 // A run only marks damaged blobs as corrupt, as a failed read does, records which replicas differ, and may request the
-// repair of missing blobs. Shard leaders also audit the metadata by themselves (task.go, replica_task.go).
+// repair of missing blobs. The nodes also audit the metadata by themselves (audits.go, replica_task.go).
 package fsck
 
 import (
@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
@@ -25,6 +27,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
 )
 
@@ -80,13 +83,13 @@ func (c *Checker) RunAndRepair(ctx context.Context, verifyBytes bool) (*Report, 
 }
 
 func (c *Checker) runAudit(ctx context.Context, a *audit) (*Report, error) {
-	a.Checker, a.report = c, &Report{Problems: map[string]Finding{}}
+	a.Checker, a.report, a.lock = c, newReport(), semaphore.NewWeighted(1)
 	a.isAsked, a.isReachable = map[core.NodeID]bool{}, map[core.NodeID]bool{}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	finishTreeChecks := c.startTreeChecks(ctx)
 	checks := []func(context.Context) error{
-		a.checkNodes, a.checkReplicas, a.checkLinks, a.checkEntries, a.checkBacklog,
+		a.checkNodes, a.checkReplicas, a.checkLinks, a.checkRefs, a.checkEntries, a.checkBacklog,
 		func(context.Context) error { return finishTreeChecks(a.report) },
 	}
 	for _, check := range checks {
@@ -101,18 +104,20 @@ func (c *Checker) runAudit(ctx context.Context, a *audit) (*Report, error) {
 	return a.report, nil
 }
 
-// audit is one run.
+// audit is one run, or the check of one page of root.
 type audit struct {
 	*Checker
+	root *audit
+	// lock guards report, isAsked and isReachable during checkPages.
+	lock        *semaphore.Weighted
 	report      *Report
 	verifyBytes bool
 	// isAsked has the nodes that checkNodes has called, and isReachable those that answered.
 	isAsked, isReachable map[core.NodeID]bool
-	// topology is renewed for each page of entries.
-	topology *redundancy.Topology
-	// isRestorable has those of the current page's unreadable contents of which the nodes hold enough blobs.
+	topology             *redundancy.Topology
+	// isRestorable has those of the page's unreadable contents of which the nodes hold enough blobs.
 	isRestorable map[core.Fingerprint]bool
-	// incomplete has the contents of the current page that lack a listed blob.
+	// incomplete has the contents of the page that lack a listed blob.
 	incomplete      []core.Fingerprint
 	requestsRepairs bool
 	// search is nil until a tree has lost a member.
@@ -120,25 +125,21 @@ type audit struct {
 }
 
 func (a *audit) checkLinks(ctx context.Context) error {
-	for records, err := range a.namespace.ScanLinks(ctx) {
-		if err != nil {
-			return err
-		}
-		for _, record := range records {
-			if !namespace.IsTrashed(record.Row) {
-				a.report.LinkCount++
-				a.report.LogicalBytes += record.Value.GetLogicalSize()
-			}
-		}
-		dangling, err := maintenance.FindDanglingRefs(ctx, a.config.Router, maintenance.ListLinkedRefs(records))
-		if err != nil {
-			return err
-		}
-		for _, ref := range dangling {
-			a.report.recordProblem(DanglingLinks, 1, "path %q, SHA-256 %s", ref.Path.TrimStripe(), ref.Fingerprint)
+	return checkPages(ctx, a, a.namespace.ScanLinks(ctx), (*audit).checkLinkPage)
+}
+
+func (a *audit) checkLinkPage(ctx context.Context, records []fsm.Record[core.File]) error {
+	for _, record := range records {
+		if !namespace.IsTrashed(record.Row) {
+			a.report.LinkCount++
+			a.report.LogicalBytes += record.Value.GetLogicalSize()
 		}
 	}
-	return nil
+	dangling, err := maintenance.FindDanglingRefs(ctx, a.config.Router, maintenance.ListLinkedRefs(records))
+	for _, ref := range dangling {
+		a.report.recordProblem(DanglingLinks, 1, "path %q, SHA-256 %s", ref.Path.TrimStripe(), ref.Fingerprint)
+	}
+	return err
 }
 
 // selectRefs returns the refs that are, or are not, named by their links.

@@ -17,8 +17,16 @@ import (
 // imbalanceDelay separates the measurements of an imbalance, which a late delivery or a split may have caused.
 const imbalanceDelay = time.Second
 
+// refComparer compares the links and the refs of all shards.
+type refComparer struct {
+	*Checker
+	maintenance *maintenance.Service
+	// auditedImbalance is the refsum.MeasureImbalance from before the last compareRefs.
+	auditedImbalance uint64
+}
+
 // auditRefs reads rows only in a scrub, or if the imbalance of links and refs has changed since it last read them.
-func (t *task) auditRefs(ctx context.Context, isScrub bool) {
+func (t *refComparer) auditRefs(ctx context.Context, isScrub bool) {
 	var imbalance uint64
 	for readCount := 0; readCount < confirmationCount && ctx.Err() == nil; {
 		var err error
@@ -29,13 +37,17 @@ func (t *task) auditRefs(ctx context.Context, isScrub bool) {
 		}
 	}
 	if isScrub || imbalance != t.auditedImbalance {
+		start := time.Now()
 		t.compareRefs(ctx)
+		if ctx.Err() == nil {
+			t.config.Logger.Info("compared the links with the refs", "is_scrub", isScrub, "duration", time.Since(start))
+		}
 		t.auditedImbalance = imbalance
 	}
 }
 
 // compareRefs reads the links and the refs of all shards. Their sums only select the rows to check.
-func (t *task) compareRefs(ctx context.Context) {
+func (t *refComparer) compareRefs(ctx context.Context) {
 	router := t.config.Router
 	mayRetry := func(err error) bool { return t.waitForRetry(ctx, err) }
 	bucketCount := refsum.CountBuckets(router.Map())
@@ -62,7 +74,7 @@ func (t *task) compareRefs(ctx context.Context) {
 }
 
 // recordDanglingLinks records the first damaged path of each shard that is not in isRecorded yet.
-func (t *task) recordDanglingLinks(ctx context.Context, refs []index.Ref, isRecorded map[shard.ID]bool) (err error) {
+func (t *refComparer) recordDanglingLinks(ctx context.Context, refs []index.Ref, isRecorded map[shard.ID]bool) (err error) {
 	for readCount := 0; readCount < confirmationCount && len(refs) > 0; readCount++ {
 		if refs, err = maintenance.FindDanglingRefs(ctx, t.config.Router, refs); err != nil {
 			return err
@@ -74,7 +86,7 @@ func (t *task) recordDanglingLinks(ctx context.Context, refs []index.Ref, isReco
 		if isRecorded[owner.ID] {
 			continue
 		}
-		if err := t.control.SetDamage(ctx, shard.Namespace, shard.Key(ref.Path), true); err != nil {
+		if err := t.config.Control.SetDamage(ctx, shard.Namespace, shard.Key(ref.Path), true); err != nil {
 			return err
 		}
 		isRecorded[owner.ID] = true

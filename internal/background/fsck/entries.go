@@ -17,36 +17,64 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
+// checkRefs requires that a link names each ref.
+func (a *audit) checkRefs(ctx context.Context) error {
+	return checkPages(ctx, a, a.index.ScanRefs(ctx, false), func(a *audit, ctx context.Context, refs []index.Ref) error {
+		a.report.RefCount += int64(len(refs))
+		orphaned, err := a.selectRefs(ctx, refs, fence.Absent)
+		for _, ref := range orphaned {
+			a.report.recordProblem(OrphanedRefs, 1, "ref %s for path %q", ref.ID, ref.Path.TrimStripe())
+		}
+		return err
+	})
+}
+
+// entryPage has the number of refs of each of entries, and the path of one.
+type entryPage struct {
+	entries   []fsm.Record[index.Entry]
+	refCounts []int64
+	paths     []core.Path
+}
+
 // checkEntries joins the entries with the refs, which are in the same order, and with the disks.
 func (a *audit) checkEntries(ctx context.Context) error {
 	nextPage, stop := iter.Pull2(a.index.ScanRefs(ctx, false))
 	defer stop()
-	refs := &refCursor{audit: a, nextPage: nextPage}
-	for entries, err := range a.index.ScanEntries(ctx) {
-		if err != nil {
-			return err
-		}
-		a.isRestorable = map[core.Fingerprint]bool{}
-		probed, isIntact, err := a.probeEntries(ctx, entries)
-		if err != nil {
-			return err
-		}
-		a.topology = a.config.GetTopology()
-		for _, entry := range entries {
-			refCount, path, err := refs.countRefs(ctx, entry.Key)
-			if err != nil {
-				return err
+	refs := &refCursor{audit: &audit{Checker: a.Checker, report: newReport()}, nextPage: nextPage}
+	err := checkPages(ctx, a, func(yield func(entryPage, error) bool) {
+		for entries, err := range a.index.ScanEntries(ctx) {
+			page := entryPage{entries: entries, refCounts: make([]int64, len(entries)), paths: make([]core.Path, len(entries))}
+			for position := 0; position < len(entries) && err == nil; position++ {
+				page.refCounts[position], page.paths[position], err = refs.countRefs(ctx, entries[position].Key)
 			}
-			fingerprint := index.DecodeKey(entry.Key)
-			if err := a.checkEntry(ctx, fingerprint, &entry.Value, refCount); err != nil {
-				return err
+			if !yield(page, err) || err != nil {
+				return
 			}
-			a.checkBlobs(ctx, fingerprint, probed[fingerprint], refCount, path, isIntact)
 		}
-		a.requestRepairs(ctx)
+	}, (*audit).checkEntryPage)
+	if err == nil {
+		_, _, err = refs.countRefs(ctx, "")
 	}
-	_, _, err := refs.countRefs(ctx, "")
+	a.report.addReport(refs.report)
 	return err
+}
+
+func (a *audit) checkEntryPage(ctx context.Context, page entryPage) error {
+	a.isRestorable = map[core.Fingerprint]bool{}
+	probed, isIntact, err := a.probeEntries(ctx, page.entries)
+	if err != nil {
+		return err
+	}
+	a.topology = a.config.GetTopology()
+	for position, entry := range page.entries {
+		fingerprint := index.DecodeKey(entry.Key)
+		if err := a.checkEntry(ctx, fingerprint, &entry.Value, page.refCounts[position]); err != nil {
+			return err
+		}
+		a.checkBlobs(ctx, fingerprint, probed[fingerprint], page.refCounts[position], page.paths[position], isIntact)
+	}
+	a.requestRepairs(ctx)
+	return nil
 }
 
 // probeEntries returns the intact blobs of entries, and the version of each entry that they belong to. An encoding, a
@@ -61,7 +89,7 @@ func (a *audit) probeEntries(
 		probed[fingerprint], pending = &entry.Value, append(pending, fingerprint)
 	}
 	for len(pending) > 0 {
-		if err := a.checkNodes(ctx); err != nil { // for those that have joined or returned
+		if err := a.refreshNodes(ctx); err != nil {
 			return nil, nil, err
 		}
 		keysByNode := map[core.NodeID][]blob.Key{}
@@ -245,7 +273,8 @@ type refCursor struct {
 func (c *refCursor) countRefs(ctx context.Context, key shard.Key) (count int64, path core.Path, _ error) {
 	for ; ; c.page = c.page[1:] {
 		if len(c.page) == 0 {
-			if err := c.loadPage(ctx); err != nil || len(c.page) == 0 {
+			var err error
+			if c.page, err, _ = c.nextPage(); err != nil || len(c.page) == 0 {
 				return count, path, err
 			}
 		}
@@ -269,18 +298,6 @@ func (c *refCursor) checkRefWithoutEntry(ctx context.Context, fingerprint core.F
 	}
 	if c.isWrong {
 		c.report.recordProblem(WrongRefCounts, 1, "SHA-256 %s has a ref and no entry", fingerprint)
-	}
-	return err
-}
-
-func (c *refCursor) loadPage(ctx context.Context) (err error) {
-	if c.page, err, _ = c.nextPage(); err != nil {
-		return err
-	}
-	c.report.RefCount += int64(len(c.page))
-	orphaned, err := c.selectRefs(ctx, c.page, fence.Absent)
-	for _, ref := range orphaned {
-		c.report.recordProblem(OrphanedRefs, 1, "ref %s for path %q", ref.ID, ref.Path.TrimStripe())
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -32,6 +33,7 @@ var (
 func (a *audit) checkNodes(ctx context.Context) error {
 	members, _ := a.config.Members.ListMembers()
 	var mu sync.Mutex
+	var reached []core.NodeID
 	var audits sync.WaitGroup
 	for _, member := range members {
 		if member.Role == core.Removed || member.Liveness == core.Dead || a.isAsked[member.ID] {
@@ -46,15 +48,17 @@ func (a *audit) checkNodes(ctx context.Context) error {
 				a.report.recordProblem(UnreachableNodes, 1, "node %s on host %q: %v", member.ID, member.Host, err)
 				return
 			}
-			a.isReachable[member.ID] = true
-			a.report.BlobCount += local.BlobCount
-			a.report.PhysicalBytes += local.PhysicalBytes
-			for problem, finding := range local.Problems {
-				a.report.addFinding(problem, finding)
-			}
+			reached = append(reached, member.ID)
+			a.report.addReport(local)
 		})
 	}
 	audits.Wait()
+	if len(reached) > 0 {
+		a.isReachable = maps.Clone(a.isReachable) // The checks of pages still read the previous one.
+	}
+	for _, node := range reached {
+		a.isReachable[node] = true
+	}
 	return ctx.Err()
 }
 
@@ -123,7 +127,7 @@ func (c *Checker) serveAudit(ctx context.Context, request *auditRequest) (*Repor
 	if err != nil {
 		return nil, err
 	}
-	report, self := &Report{Problems: map[string]Finding{}}, c.config.Router.Endpoint().Self()
+	report, self := newReport(), c.config.Router.Endpoint().Self()
 	for problem, count := range map[Problem]int64{
 		MissingBlobs: files.MissingBlobs, CorruptBlobs: files.CorruptBlobs, OrphanedFiles: files.OrphanedFiles,
 	} {

@@ -85,6 +85,21 @@ func (r *Report) recordProblem(problem Problem, count int64, format string, args
 	}
 }
 
+func newReport() *Report { return &Report{Problems: map[string]Finding{}} }
+
+func (r *Report) addReport(other *Report) {
+	r.LinkCount += other.LinkCount
+	r.RefCount += other.RefCount
+	r.EntryCount += other.EntryCount
+	r.BlobCount += other.BlobCount
+	r.LogicalBytes += other.LogicalBytes
+	r.DistinctBytes += other.DistinctBytes
+	r.PhysicalBytes += other.PhysicalBytes
+	for problem, finding := range other.Problems {
+		r.addFinding(problem, finding)
+	}
+}
+
 func (r *Report) addFinding(problem string, added Finding) {
 	finding := r.Problems[problem]
 	finding.Count += added.Count

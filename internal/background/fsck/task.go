@@ -3,7 +3,6 @@ package fsck
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
@@ -26,67 +25,26 @@ const (
 	confirmationCount = 5
 )
 
-// NewTask returns the Task that audits the metadata on the schedule of upkeep.ScheduleAudits. It looks for the
-// damage that nothing repairs, DanglingLinks and WrongRefCounts, and keeps the first damaged key of each shard in
-// the control state, where the status finds it. It also releases OrphanedRefs.
-func (c *Checker) NewTask(mirror *control.Mirror, service *control.Service, upkeep *maintenance.Service) multiraft.Task {
+// NewRecheckTask returns the Task that keeps the damage that RunAudits has recorded current.
+func (c *Checker) NewRecheckTask(mirror *control.Mirror) multiraft.Task {
 	return func(ctx context.Context, leader *multiraft.Leader) {
-		t := &task{Checker: c, mirror: mirror, control: service, maintenance: upkeep, leader: leader}
-		if t.kind = leader.GetStatus().Descriptor.Kind; t.kind == shard.Control {
-			return
-		}
-		var rechecks sync.WaitGroup
-		defer rechecks.Wait()
-		rechecks.Go(func() {
-			for core.Sleep(ctx, core.ComputeTickDelay(recheckInterval)) {
-				leader.LogFailure(ctx, "check damaged metadata", t.recheckDamage(ctx))
-			}
-		})
-		if t.kind == shard.Namespace && leader.GetStatus().Descriptor.Start != "" {
-			return // The leader of the first shard compares all links.
-		}
-		for isScrub := range upkeep.ScheduleAudits(ctx) {
-			if t.kind == shard.Namespace {
-				t.auditRefs(ctx, isScrub)
-			} else if isScrub { // One command writes a count and its refs, so only a damaged row separates them.
-				for err := t.auditShard(ctx); err != nil && t.waitForRetry(ctx, err); {
-					err = t.auditShard(ctx)
-				}
-			}
+		t := &damageFinder{Checker: c, kind: leader.GetStatus().Descriptor.Kind, readRows: leader.Read}
+		for t.kind != shard.Control && core.Sleep(ctx, core.ComputeTickDelay(recheckInterval)) {
+			leader.LogFailure(ctx, "check damaged metadata", t.recheckDamage(ctx, mirror, leader.GetStatus().Descriptor))
 		}
 	}
 }
 
-// task audits one shard for one leadership term.
-type task struct {
+// damageFinder checks the rows of one local replica.
+type damageFinder struct {
 	*Checker
-	mirror      *control.Mirror
-	control     *control.Service
-	maintenance *maintenance.Service
-	leader      *multiraft.Leader
-	kind        shard.Kind
-	// auditedImbalance is the refsum.MeasureImbalance from before the last compareRefs.
-	auditedImbalance uint64
-}
-
-// waitForRetry logs err, and returns false if ctx ends first.
-func (t *task) waitForRetry(ctx context.Context, err error) bool {
-	t.leader.LogFailure(ctx, "audit the metadata", err)
-	return core.Sleep(ctx, recheckInterval)
-}
-
-func (t *task) auditShard(ctx context.Context) error {
-	damaged, err := t.findDamage(ctx, t.leader.GetStatus().Descriptor.Start)
-	if err != nil || damaged == "" {
-		return err
-	}
-	return t.control.SetDamage(ctx, t.kind, damaged, true)
+	kind     shard.Kind
+	readRows func(visit func(*fsm.Reader)) error
 }
 
 // recheckDamage replaces each recorded key that is intact again by the next damaged one, if any.
-func (t *task) recheckDamage(ctx context.Context) error {
-	descriptor := t.leader.GetStatus().Descriptor
-	for _, recorded := range t.mirror.ListDamage(t.kind) {
+func (t *damageFinder) recheckDamage(ctx context.Context, mirror *control.Mirror, descriptor shard.Descriptor) error {
+	for _, recorded := range mirror.ListDamage(t.kind) {
 		if !descriptor.Contains(recorded) {
 			continue
 		}
@@ -102,10 +60,10 @@ func (t *task) recheckDamage(ctx context.Context) error {
 			continue
 		}
 		if damaged != "" {
-			err = t.control.SetDamage(ctx, t.kind, damaged, true)
+			err = t.config.Control.SetDamage(ctx, t.kind, damaged, true)
 		}
 		if err == nil {
-			err = t.control.SetDamage(ctx, t.kind, recorded, false)
+			err = t.config.Control.SetDamage(ctx, t.kind, recorded, false)
 		}
 		if err != nil {
 			return err
@@ -115,7 +73,7 @@ func (t *task) recheckDamage(ctx context.Context) error {
 }
 
 // findDamage returns the first damaged key of the shard from first onward, or "".
-func (t *task) findDamage(ctx context.Context, first shard.Key) (shard.Key, error) {
+func (t *damageFinder) findDamage(ctx context.Context, first shard.Key) (shard.Key, error) {
 	for readCount := 0; readCount < confirmationCount; {
 		damaged, next, err := t.checkPage(ctx, first)
 		switch {
@@ -138,9 +96,9 @@ func (t *task) findDamage(ctx context.Context, first shard.Key) (shard.Key, erro
 }
 
 // checkPage returns the damaged keys of one page in order, and the start of the next page or "".
-func (t *task) checkPage(ctx context.Context, first shard.Key) (damaged []shard.Key, next shard.Key, err error) {
+func (t *damageFinder) checkPage(ctx context.Context, first shard.Key) (damaged []shard.Key, next shard.Key, err error) {
 	if t.kind == shard.Index {
-		err = t.leader.Read(func(reader *fsm.Reader) {
+		err = t.readRows(func(reader *fsm.Reader) {
 			damaged, next = index.FindWrongRefCounts(reader, first, pageSize)
 			damaged = append(damaged, index.FindDamagedSubtrees(reader, first, next)...)
 			slices.Sort(damaged)
@@ -148,7 +106,7 @@ func (t *task) checkPage(ctx context.Context, first shard.Key) (damaged []shard.
 		return damaged, next, err
 	}
 	var links []fsm.Record[core.File]
-	err = t.leader.Read(func(reader *fsm.Reader) { links, next = namespace.ReadLinks(reader, first, pageSize) })
+	err = t.readRows(func(reader *fsm.Reader) { links, next = namespace.ReadLinks(reader, first, pageSize) })
 	if err != nil {
 		return nil, "", err
 	}

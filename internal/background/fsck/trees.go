@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -18,13 +19,13 @@ import (
 )
 
 // startTreeChecks follows the pointers between holds, child lists, subtrees and their refs, and returns the function that
-// adds the findings to report. Each scan calls all shards in turn, so they run concurrently, and beside the other checks.
+// adds the findings to report. The scans run concurrently, and beside the other checks.
 func (c *Checker) startTreeChecks(ctx context.Context) (finish func(report *Report) error) {
 	router := c.config.Router
 	checks := []func(*audit) error{
-		func(a *audit) error { return visitPages(ctx, a.namespace.ScanHolds(ctx), a.checkHolds) },
+		func(a *audit) error { return checkPages(ctx, a, a.namespace.ScanHolds(ctx), (*audit).checkHolds) },
 		func(a *audit) error { return a.checkGroups(ctx) },
-		func(a *audit) error { return visitPages(ctx, a.index.ScanSubtrees(ctx), a.checkSubtrees) },
+		func(a *audit) error { return checkPages(ctx, a, a.index.ScanSubtrees(ctx), (*audit).checkSubtrees) },
 		func(a *audit) error { return a.checkSubtreeRefs(ctx) },
 		func(a *audit) error {
 			return recordOutboxRows(a, namespace.TreeAcquisitions.ScanShards(ctx, router), "acquisition of a tree")
@@ -38,17 +39,14 @@ func (c *Checker) startTreeChecks(ctx context.Context) (finish func(report *Repo
 	}
 	var running errgroup.Group
 	partialReports := batching.Map(checks, func(check func(*audit) error) *Report {
-		partial := &audit{Checker: c, report: &Report{Problems: map[string]Finding{}}}
+		partial := &audit{Checker: c, report: newReport(), lock: semaphore.NewWeighted(1)}
 		running.Go(func() error { return check(partial) })
 		return partial.report
 	})
 	return func(report *Report) error {
 		err := running.Wait()
 		for _, partial := range partialReports {
-			report.RefCount += partial.RefCount
-			for problem, finding := range partial.Problems {
-				report.addFinding(problem, finding)
-			}
+			report.addReport(partial)
 		}
 		return err
 	}
@@ -180,7 +178,7 @@ func (a *audit) checkSubtrees(ctx context.Context, subtrees []fsm.Record[index.S
 
 // checkSubtreeRefs requires that the namespace names each ref of a subtree.
 func (a *audit) checkSubtreeRefs(ctx context.Context) error {
-	return visitPages(ctx, a.index.ScanSubtreeRefs(ctx), func(ctx context.Context, refs []index.Ref) error {
+	return checkPages(ctx, a, a.index.ScanSubtreeRefs(ctx), func(a *audit, ctx context.Context, refs []index.Ref) error {
 		a.report.RefCount += int64(len(refs))
 		orphaned, err := a.selectRefs(ctx, refs, fence.Absent)
 		for _, ref := range orphaned {

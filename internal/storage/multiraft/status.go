@@ -3,6 +3,7 @@ package multiraft
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -50,6 +51,15 @@ func (s *Store) ReadLocal(kind shard.Kind, visit func(*fsm.Reader)) (err error) 
 		}
 	}
 	return err
+}
+
+// ReadReplica is ReadLocal for one shard. It returns core.ErrNotFound if the node has no replica of it.
+func (s *Store) ReadReplica(id shard.ID, visit func(*fsm.Reader)) error {
+	r := s.findReplica(id)
+	if r == nil {
+		return fmt.Errorf("%w: the node has no replica of shard %s", core.ErrNotFound, id)
+	}
+	return r.readRows(func(reader *fsm.Reader, _ *fsm.State) { visit(reader) })
 }
 
 func (v *view) toStatus() Status {
