@@ -63,7 +63,7 @@ func (s *Service) resolveAdoptedBatch(ctx context.Context, infos []blob.Info) er
 	}
 	err := group.Wait()
 	infos = slices.DeleteFunc(infos, func(info blob.Info) bool { return info.Epoch == blob.UnknownEpoch })
-	return errors.Join(err, s.resolveBlobs(ctx, infos, s.index.LookupAll))
+	return errors.Join(err, s.resolveBlobs(ctx, infos, s.lookUpCurrentEntries))
 }
 
 // replaceInheritedBlob handles a local blob that stored lists under another node: the ID that this

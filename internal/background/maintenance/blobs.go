@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
@@ -49,8 +50,32 @@ func ListBlobItems(infos []blob.Info) []fence.Item {
 	return items
 }
 
-// entryLookup is index.Client.LookupAll or index.Client.LookupAllStale.
-type entryLookup func(context.Context, []core.Fingerprint) []*index.Entry
+// entryLookup is index.Client.LookupAll for the contents of some blobs.
+type entryLookup func(context.Context, []blob.Info) []*index.Entry
+
+func (s *Service) lookUpCurrentEntries(ctx context.Context, infos []blob.Info) []*index.Entry {
+	return s.index.LookupAll(ctx, listFingerprints(infos))
+}
+
+// lookUpStaleEntries asks the leaders only about the blobs that no index replica of this node lists. An entry of any age
+// may confirm a blob, since the command that unlists it also queues its deletion. A stale miss is checked again before a
+// removal.
+func (s *Service) lookUpStaleEntries(ctx context.Context, infos []blob.Info) []*index.Entry {
+	entries := make([]*index.Entry, len(infos))
+	var remaining []int
+	for position, local := range s.index.LookupLocally(ctx, listFingerprints(infos)) {
+		if slices.Contains(local.Entry.ListLocations(), core.Location{Node: s.self, Blob: infos[position].Key.ID}) {
+			entries[position] = &local.Entry
+		} else {
+			remaining = append(remaining, position)
+		}
+	}
+	fingerprints := batching.Map(remaining, func(position int) core.Fingerprint { return infos[position].Key.Fingerprint })
+	for rank, entry := range s.index.LookupAllStale(ctx, fingerprints) {
+		entries[remaining[rank]] = entry
+	}
+	return entries
+}
 
 // resolveBlobs confirms the blobs that an entry lists, and removes those that none can come to list.
 func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info, lookUp entryLookup) error {
@@ -166,9 +191,7 @@ func (s *Service) resolvePendingBlobs(ctx context.Context, dueEpoch core.Epoch) 
 	}
 	var lastErr error
 	listErr := VisitBlobs(s.config.Blobs.ListPending, func(infos []blob.Info) error {
-		// An entry of any age may confirm a blob, since the command that unlists it also queues its deletion. A stale miss
-		// is checked again before a removal.
-		if err := s.resolveBlobs(ctx, slices.DeleteFunc(infos, isDeferred), s.index.LookupAllStale); err != nil {
+		if err := s.resolveBlobs(ctx, slices.DeleteFunc(infos, isDeferred), s.lookUpStaleEntries); err != nil {
 			lastErr = err
 		}
 		return ctx.Err()

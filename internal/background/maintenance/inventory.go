@@ -196,7 +196,7 @@ func (s *Service) removeUnlistedBlobs(ctx context.Context) error {
 			if !core.Sleep(ctx, auditPause) {
 				return ctx.Err()
 			}
-			if err := s.resolveBlobs(ctx, candidates, s.index.LookupAll); errors.Is(err, errSuspended) {
+			if err := s.resolveBlobs(ctx, candidates, s.lookUpCurrentEntries); errors.Is(err, errSuspended) {
 				return err
 			} else if err != nil {
 				lastErr = err

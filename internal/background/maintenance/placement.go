@@ -164,7 +164,7 @@ func (s *Service) isHostShared() bool {
 func (s *Service) inspectAllBlobs(ctx context.Context, waitsForRepairs bool) error {
 	return VisitBlobs(s.config.Blobs.Scan, func(infos []blob.Info) error {
 		for delay := auditPause; core.Sleep(ctx, delay); delay = retryInterval {
-			outcomes, misplaced := s.inspectBlobs(ctx, infos, s.index.LookupAll)
+			outcomes, misplaced := s.inspectBlobs(ctx, infos, s.lookUpCurrentEntries)
 			hasMisplaced := len(misplaced) > 0
 			if hasMisplaced {
 				s.placement.hasFindings.Store(true)
@@ -184,7 +184,7 @@ func (s *Service) inspectBlobs(
 	ctx context.Context, infos []blob.Info, lookUp entryLookup,
 ) (outcomes []fence.Outcome, misplaced []core.Fingerprint) {
 	outcomes = make([]fence.Outcome, len(infos))
-	entries := lookUp(ctx, listFingerprints(infos))
+	entries := lookUp(ctx, infos)
 	topology := s.config.Repairer.GetTopology()
 	for position, entry := range entries {
 		key := infos[position].Key
