@@ -99,7 +99,8 @@ func (s *Steps) addEntry(entry *accessEntry) {
 	for _, step := range entry.Steps {
 		sums[step.Step] += float64(step.Microseconds)
 	}
-	if _, isNew := sums["seal"]; isNew {
+	_, isSealed := sums["seal"]
+	if _, isCommitted := sums["commit"]; isSealed || isCommitted { // an offer seals without that step
 		kind += "-new"
 	}
 	suffix := getSizeSuffix(max(entry.SavedBytes, entry.SentBytes))

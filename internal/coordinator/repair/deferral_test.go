@@ -21,8 +21,9 @@ import (
 const (
 	testDeadTimeout = 10 * time.Second
 	testRepairDelay = 100 * time.Second
-	// With blocks of 4 KiB, content of smallSize gets three replicas, and that of codedSize the widest code.
-	smallSize, codedSize = 100, 8 << 10
+	// With blocks of 4 KiB, content of smallSize gets three replicas, and that of codedSize the widest code. Both are too
+	// large for an offer, so a replica goes to the coordinator.
+	smallSize, codedSize = 300, 8 << 10
 )
 
 // filledCluster has converged files of both sizes. Its first node keeps running.

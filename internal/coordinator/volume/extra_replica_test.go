@@ -72,7 +72,7 @@ func TestSaveDoesNotWaitForOneSlowBlobHost(t *testing.T) {
 		slowHost.Store("host-0") // Its coordinator prefers it.
 		defer time.Sleep(time.Minute)
 		defer slowHost.Store("")
-		data, start := generateData(1000), time.Now()
+		data, start := generateData(100<<10), time.Now() // too large for an offer
 		c.putFile(0, "file", data)
 		require.Less(c, time.Since(start), hedge.MinDelay)
 		require.NotZero(c, delayedCount.Load())

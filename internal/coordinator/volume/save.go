@@ -31,8 +31,8 @@ var (
 )
 
 // step is the call that a save needs next. A duplicate goes through stepLookUp, stepProbe and stepLink, and new
-// content through stepLookUp, stepSeal and stepCommit. Either waits for one log write. Content that is coded in its
-// upload waits for two, in stepCommitEncoding and stepLink.
+// content through stepLookUp, stepSeal and stepCommit. For a single small body, stepOffer replaces the first two. Either
+// waits for one log write. Content that is coded in its upload waits for two, in stepCommitEncoding and stepLink.
 type step uint8
 
 const (
@@ -46,6 +46,7 @@ const (
 	stepCommit              // list the sealed blobs in the index, in parallel with stepLink
 
 	// These steps wait for other work. A save takes them alone, so that it delays no other.
+	stepOffer          // have voters of the index shard look the content up, and verify or seal it
 	stepCommitEncoding // list the sealed fragments in the index, before the link
 	stepAwaitClaim     // wait for another upload of the content
 	stepAwaitSeal      // wait for another save of this node that seals the content
@@ -66,7 +67,7 @@ var stepNames = [stepCount]string{
 	stepLookUp: "lookup", stepRefresh: "refresh", stepRenew: "renew", stepProbe: "probe", stepRecheck: "recheck",
 	stepSeal: "seal", stepLink: "link", stepCommit: "commit", stepAwaitClaim: "await_claim",
 	stepAwaitQuota: "await_quota", stepAwaitRepair: "await_repair", stepAwaitListing: "await_listing",
-	stepAwaitSeal: "await_seal", stepCommitEncoding: "commit",
+	stepAwaitSeal: "await_seal", stepCommitEncoding: "commit", stepOffer: "offer",
 }
 
 // byteSource says where a save gets the bytes if they are not stored.
@@ -120,6 +121,8 @@ type save struct {
 	ownTurns    [turnKindCount]*turn
 	awaitedTurn *turn
 
+	// offerNodes belongs to stepOffer.
+	offerNodes []core.NodeID
 	// extra is that of the last seal, until the index has listed the other blobs.
 	extra *upload.ExtraReplica
 
@@ -159,6 +162,9 @@ func (s *save) chooseFirstStep() step {
 	if s.isRecent(cached.LinkEpoch) && !s.config.IsReclaimSuspended() && !s.mayHaveGainedMargin(cached) {
 		return s.acceptEntry(cached, nil)
 	}
+	if s.prepareOffer() {
+		return stepOffer
+	}
 	return stepLookUp
 }
 
@@ -179,12 +185,8 @@ func (s *save) enterStep(next step) {
 			next = s.fail(err)
 		}
 	}
-	if (next == stepSeal || next == stepLink) && s.reservation == nil && !s.isMember {
-		if reservation, isReserved := s.config.Quotas.TryReserve(s.target.buildCharge(s.size)); isReserved {
-			s.reservation = &reservation
-		} else {
-			next, s.afterQuota = stepAwaitQuota, next
-		}
+	if (next == stepSeal || next == stepLink) && !s.isMember && !s.tryReserve() {
+		next, s.afterQuota = stepAwaitQuota, next
 	}
 	if next = s.applyTurns(next); next < stepCount {
 		if s.runCounts[next]++; s.runCounts[next] > maxAttempts {
@@ -193,6 +195,16 @@ func (s *save) enterStep(next step) {
 		}
 	}
 	s.next = next
+}
+
+// tryReserve reports whether s has its share of the quotas, and never waits for that.
+func (s *save) tryReserve() bool {
+	if s.reservation == nil {
+		if reservation, isReserved := s.config.Quotas.TryReserve(s.target.buildCharge(s.size)); isReserved {
+			s.reservation = &reservation
+		}
+	}
+	return s.reservation != nil
 }
 
 // buildClaim returns the argument of stepLookUp. A later lookup follows the failure of an entry that a follower may

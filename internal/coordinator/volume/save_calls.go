@@ -124,6 +124,8 @@ func (v *Volume) joinCalls(ctx context.Context, performed step, saves []*save) {
 
 func (s *save) performWait(ctx context.Context) step {
 	switch s.next {
+	case stepOffer:
+		return s.sendOffer(ctx)
 	case stepCommitEncoding:
 		return s.acceptEncodingCommit(s.index.CommitEncoding(ctx, s.entry.ToContent(s.claim.Fingerprint), s.entry.LinkEpoch))
 	case stepAwaitClaim:

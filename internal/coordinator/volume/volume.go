@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -54,6 +55,8 @@ type Volume struct {
 	// entries holds past answers of the index. A read verifies their replicas, and a link their epoch.
 	entries *lru.Cache[core.Fingerprint, index.Entry]
 	turns   turnTable
+	// runningOfferCount counts the saves in stepOffer.
+	runningOfferCount atomic.Int32
 	// readRecords lets concurrent reads of a path share one record.
 	readRecords readRecordTable
 	// The refusals of saves and of deletes have separate budgets, so that a flood of saves fails no delete.
@@ -71,6 +74,7 @@ func New(config Config) *Volume {
 		config: config, epochs: config.Router.Endpoint().Epochs(), entries: entries,
 		namespace: namespace.NewClient(config.Router), index: index.NewClient(config.Router),
 	}
+	config.Content.LookUpLocally = v.lookUpLocally
 	v.saves = newJobQueue(v.performStep)
 	v.resolutions = newPathQueue(config.Router.Map(), "resolve", v.sendResolutions)
 	v.unlinks = newPathQueue(config.Router.Map(), "unlink", v.sendUnlinks)

@@ -63,6 +63,7 @@ type Service struct {
 	*blobrpc.Host
 	*placement.Placer
 	*upload.Uploader
+	*upload.Offerer
 	*download.Downloader
 	*coding.Coder
 	*probe.Prober
@@ -77,13 +78,15 @@ func New(config Config) *Service {
 	downloads := download.New(local, fragments, config.CacheBytes)
 	uploads := upload.New(local, downloads,
 		upload.Options{DefersCompression: config.DefersCompression, DefersCoding: config.DefersCoding})
+	prober := probe.New(local)
 	return &Service{
 		Host:       local,
 		Placer:     local.Placer,
 		Uploader:   uploads,
 		Downloader: downloads,
 		Coder:      coding.New(local, fragments, downloads, uploads),
-		Prober:     probe.New(local),
+		Prober:     prober,
+		Offerer:    upload.NewOfferer(uploads, prober),
 		Fragments:  fragments,
 	}
 }

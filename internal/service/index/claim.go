@@ -94,6 +94,9 @@ func (c *claim) admitClaimant(now time.Time, request *claimRequest) bool {
 	if reserved != nil && request.IsReentrant {
 		return true
 	}
+	if request.HasRival && len(c.holders) == 0 {
+		c.holders[""] = &holder{deadline: now.Add(claimTimeout)}
+	}
 	if request.ShouldWait && len(c.holders) == 0 {
 		// A previous leader told this caller to wait, so a holder is about to renew its claim.
 		c.holders[""] = &holder{deadline: now.Add(claimTimeout / 2)}

@@ -29,6 +29,8 @@ type Claim struct {
 	IsStaged bool
 	// OperationKey, if not empty, is shared by all attempts of one save.
 	OperationKey string
+	// HasRival means that an offer, which takes no claim, has sealed the content. It counts as the first holder.
+	HasRival bool
 	// AcceptsFollower lets RequestClaimsHedged answer with the hit of a follower.
 	AcceptsFollower bool
 }
@@ -79,7 +81,7 @@ func (c *Client) RequestClaims(ctx context.Context, claims []Claim) []ClaimAnswe
 func (c *Client) buildClaimRequest(claim *Claim, callID uint64) claimRequest {
 	request := claimRequest{
 		Claimant: claim.Claimant, HasBody: claim.HasBody, IsReentrant: claim.IsReentrant,
-		IsSmall: claim.IsSmall, OperationKey: claim.OperationKey, CallID: callID,
+		IsSmall: claim.IsSmall, OperationKey: claim.OperationKey, CallID: callID, HasRival: claim.HasRival,
 	}
 	if claim.IsStaged {
 		request.StagedOn = c.router.Endpoint().Self()

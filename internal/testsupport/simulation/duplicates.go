@@ -19,7 +19,7 @@ const minPatternLength = 16
 // corruptBlobBeforeDuplicate saves a content again after victim's blob of it was silently damaged. checkDurability
 // counts only intact blobs and does not excuse this damage, so the duplicate must survive it and the loss of a machine.
 func corruptBlobBeforeDuplicate(victim *instance) {
-	content := make([]byte, minPatternLength+rand.IntN(4*blockSize))
+	content := make([]byte, minPatternLength+rand.IntN(choose(blockSize/2, 4*blockSize))) // Only small bodies are offered.
 	cryptorand.Read(content)
 	victim.allContents[sha256.Sum256(content)] = content
 	saveThrough := func(coordinator *instance) {

@@ -34,6 +34,8 @@ var (
 	overloadPatch string
 	//go:embed patches/backlog.patch
 	backlogPatch string
+	//go:embed patches/offers.patch
+	offerPatch string
 	// Each section of these files breaks the product in one way, which some seed must catch.
 	// MUTATED is true only in the runs of that section.
 	//go:embed patches/mutations/*.patch
@@ -67,7 +69,8 @@ func listMutations() (parsed []mutation) {
 }
 
 func listHunks(withMutations bool) []overlay.Hunk {
-	hunks := overlay.ParsePatch(runtimePatch + stallPatch + retentionPatch + subtreePatch + overloadPatch + backlogPatch)
+	hunks := overlay.ParsePatch(runtimePatch + stallPatch + retentionPatch + subtreePatch + overloadPatch + backlogPatch +
+		offerPatch)
 	if withMutations {
 		for _, mutation := range listMutations() {
 			hunks = append(hunks, mutation.hunks...)
