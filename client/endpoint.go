@@ -138,10 +138,12 @@ func (c *Client) sendProbe(ctx context.Context, target *endpoint) *attempt {
 	return probe
 }
 
-// DiscoverEndpoints asks the cluster for its nodes. Later requests prefer those in zone, then the
-// other nodes, then Config.Endpoints. A client that is in use then refreshes the list every minute.
+// DiscoverEndpoints asks the cluster for its nodes. Later requests prefer those in zone, then the others in its site, then the
+// other nodes, then Config.Endpoints. zone may also be SITE or SITE/ZONE. A client that is in use then refreshes the list every minute.
 func (c *Client) DiscoverEndpoints(ctx context.Context, zone string) error {
-	var reply struct{ Endpoints []struct{ URL, Zone string } }
+	var reply struct {
+		Endpoints []struct{ URL, Zone, Site string }
+	}
 	if err := c.exchangeJSON(ctx, &request{method: http.MethodGet, route: endpointsRoute}, &reply); err != nil {
 		return fmt.Errorf("discover endpoints: %w", err)
 	}
@@ -150,7 +152,12 @@ func (c *Client) DiscoverEndpoints(ctx context.Context, zone string) error {
 	for _, existing := range slices.Concat(*c.tiers.Load()...) {
 		known[existing.url] = existing
 	}
-	var local, remote []*endpoint
+	isInZone, isInSite := map[string]bool{}, map[string]bool{}
+	for _, node := range reply.Endpoints {
+		isInZone[node.URL] = node.Zone == zone || node.Site != "" && (node.Site == zone || node.Site+"/"+node.Zone == zone)
+		isInSite[node.Site] = isInSite[node.Site] || isInZone[node.URL] && node.Site != ""
+	}
+	var local, nearby, remote []*endpoint
 	for _, node := range reply.Endpoints {
 		parsed, err := parseEndpoints([]string{node.URL})
 		if err != nil {
@@ -158,13 +165,15 @@ func (c *Client) DiscoverEndpoints(ctx context.Context, zone string) error {
 		}
 		switch discovered := cmp.Or(known[parsed[0].url], parsed[0]); {
 		case isPlain(discovered) && !slices.ContainsFunc(c.seeds, isPlain): // It would expose the token.
-		case node.Zone == zone:
+		case isInZone[node.URL]:
 			local = append(local, discovered)
+		case isInSite[node.Site]:
+			nearby = append(nearby, discovered)
 		default:
 			remote = append(remote, discovered)
 		}
 	}
-	c.tiers.Store(&[][]*endpoint{local, remote, c.seeds})
+	c.tiers.Store(&[][]*endpoint{local, nearby, remote, c.seeds})
 	c.affinity.Store(nil) // Its endpoint may be in another zone, or removed.
 	c.nextDiscovery.Store(&discovery{zone: zone, due: time.Now().Add(discoveryInterval)})
 	return nil

@@ -13,6 +13,7 @@ listen: 192.0.2.11:7400
 peer-listen: 192.0.2.11:7401
 advertise-url: https://store-1.example.com:7400
 zone: rack-a
+# site: frankfurt # only if the cluster spans data centers
 
 # Hard disks for large content, each mounted by /etc/fstab with noatime,nofail.
 # disk: [/mnt/dedupvol/1, /mnt/dedupvol/2]

@@ -61,6 +61,10 @@ type Member struct {
 	// RepairDeferredUntil is set while a dead node may still return in time to spare a repair, and MaintenanceUntil while
 	// an operator's announcement holds. The control leader clears both, so only their presence matters elsewhere.
 	RepairDeferredUntil, MaintenanceUntil Timestamp
+	// SiteLabel is the node's --site. It is empty in version 4.
+	SiteLabel string
+	// Site is the data center that placement assumes. A Membership derives it from the labels, for all members or for none.
+	Site string `msg:"-"`
 }
 
 // AcceptsReplicas reports whether new blobs and shard replicas may be placed on m.

@@ -48,6 +48,7 @@ type Config struct {
 	Endpoint      string
 	Host          string
 	Zone          string
+	Site          string
 	JoinAddresses []string
 
 	// BootID and DefaultHost are those of core.Member. DefaultHost is empty or equals Host.

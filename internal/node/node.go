@@ -138,7 +138,7 @@ func (n *Node) openControl() error {
 		DeadTimeout: c.DeadTimeout, RepairDelay: c.RepairDelay, Logger: c.Logger,
 		Self: core.Member{
 			ID: stored.Node, Address: c.Address, Endpoint: c.Endpoint,
-			Host: c.Host, Zone: c.Zone, BootID: c.BootID, DefaultHost: c.DefaultHost,
+			Host: c.Host, Zone: c.Zone, SiteLabel: c.Site, BootID: c.BootID, DefaultHost: c.DefaultHost,
 			HasDisks: len(c.Blob.Disks.Directories) > 0,
 		},
 		AdoptCluster: n.adoptCluster, DescribeNode: n.describeNode, HeartbeatFanout: c.HeartbeatFanout,

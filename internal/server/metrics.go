@@ -134,6 +134,8 @@ func (w metricWriter) writeRedundancy(status *schema.Redundancy) {
 	})
 	w.writeGauge("cluster_tolerated_zone_failures", "Zones that can be lost: 0 or 1.",
 		int64(status.ToleratedZoneFailures), nil)
+	w.writeGauge("cluster_tolerated_site_failures", "Sites that can be lost: 0 or 1.",
+		int64(status.ToleratedSiteFailures), nil)
 }
 
 func (w metricWriter) writeCounts(name, help, label string, counts map[string]int64) {

@@ -38,7 +38,9 @@ type Config struct {
 	// DiskCount is the number of --disk directories of each node.
 	DiskCount int
 	// ZoneCount, if nonzero, assigns the nodes to zones round robin.
-	ZoneCount  int
+	ZoneCount int
+	// SiteCount does the same for sites. Without a common divisor, each site has several zones.
+	SiteCount  int
 	ServeFlags []string
 	// HasDefaultIntervals omits shortIntervalFlags.
 	HasDefaultIntervals bool
@@ -103,6 +105,9 @@ func (c *Cluster) AddHost() *Node {
 	}
 	if c.config.ZoneCount > 0 {
 		node.Zone = fmt.Sprint("zone-", c.hostCount%c.config.ZoneCount)
+	}
+	if c.config.SiteCount > 0 {
+		node.Site = fmt.Sprint("site-", c.hostCount%c.config.SiteCount)
 	}
 	if c.config.HasSecretFiles {
 		require.NoError(c.t, os.WriteFile(node.GetSecretPath(), []byte(c.secret), 0o600))

@@ -24,9 +24,10 @@ type Node struct {
 	Name            string
 	DataDirectory   string
 	DiskDirectories []string
-	// Host, Zone and PeerAddress are the flags of the next Start.
+	// Host, Zone, Site and PeerAddress are the flags of the next Start.
 	Host        string
 	Zone        string
+	Site        string
 	PeerAddress string
 	// Binary, if not empty, replaces the cluster's in the next Start.
 	Binary string
@@ -54,6 +55,9 @@ func (n *Node) Start() {
 		"--join", strings.Join(peers, ","),
 	}, c.config.ServeFlags)...)
 	process.Path = cmp.Or(n.Binary, process.Path)
+	if n.Site != "" { // Earlier releases lack the flag.
+		process.Args = append(process.Args, "--site", n.Site)
+	}
 	for _, directory := range n.DiskDirectories {
 		process.Args = append(process.Args, "--shared-disk", directory)
 	}

@@ -9,30 +9,39 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 )
 
-// selectMembers returns the nodes that the query parameters "node", "host" and "zone" name. It requires at least one.
+// selectMembers returns the nodes that the query parameters "node", "host", "zone" and "site" name. It requires at least one.
 func (h *Handler) selectMembers(r *http.Request) (ids []core.NodeID, err error) {
 	query := r.URL.Query()
-	if query.Has("node") || !query.Has("host") && !query.Has("zone") {
+	if query.Has("node") || !query.Has("host") && !query.Has("zone") && !query.Has("site") {
 		if ids, err = h.parseMembers("node", query["node"]); err != nil {
 			return nil, err
 		}
 	}
 	members, _ := h.config.Mirror.ListMembers()
-	for _, parameter := range []string{"host", "zone"} {
-		for _, name := range query[parameter] {
-			previousCount := len(ids)
-			for _, member := range members {
-				isNamed := parameter == "host" && strings.EqualFold(name, member.Host) || parameter == "zone" && name == member.Zone
-				if isNamed && name != "" && member.Role != core.Removed {
-					ids = append(ids, member.ID)
-				}
+	members = slices.DeleteFunc(slices.Clone(members), func(member core.Member) bool { return member.Role == core.Removed })
+	for _, name := range query["host"] {
+		previousCount := len(ids)
+		for _, member := range members {
+			if strings.EqualFold(name, member.Host) {
+				ids = append(ids, member.ID)
 			}
-			if len(ids) == previousCount {
-				return nil, fmt.Errorf("%w: no node has the %s %.80q", core.ErrNotFound, parameter, name)
-			}
+		}
+		if len(ids) == previousCount {
+			return nil, fmt.Errorf("%w: no node has the host %.80q", core.ErrNotFound, name)
+		}
+	}
+	nodes := batching.Map(members, func(member core.Member) schema.Node { return *describeMember(member) })
+	selected, err := schema.SelectDomains(nodes, query["zone"], query["site"])
+	if err != nil {
+		return nil, err
+	}
+	for index, node := range nodes {
+		if slices.Contains(selected, node.ID) {
+			ids = append(ids, members[index].ID)
 		}
 	}
 	slices.Sort(ids)
@@ -40,7 +49,7 @@ func (h *Handler) selectMembers(r *http.Request) (ids []core.NodeID, err error) 
 }
 
 func (h *Handler) startMaintenance(r *http.Request) (any, error) {
-	if err := checkParameters(r, "node", "host", "zone", "duration"); err != nil {
+	if err := checkParameters(r, "node", "host", "zone", "site", "duration"); err != nil {
 		return nil, err
 	}
 	duration, err := parseDuration("duration", r.URL.Query().Get("duration"))
@@ -55,7 +64,7 @@ func (h *Handler) startMaintenance(r *http.Request) (any, error) {
 }
 
 func (h *Handler) cancelMaintenance(r *http.Request) (any, error) {
-	if err := checkParameters(r, "node", "host", "zone"); err != nil {
+	if err := checkParameters(r, "node", "host", "zone", "site"); err != nil {
 		return nil, err
 	}
 	return h.setMaintenance(r, 0)

@@ -15,7 +15,7 @@ func (h *Handler) listEndpoints(*http.Request) (any, error) {
 	members, _ := h.config.Mirror.ListMembers()
 	for _, member := range members {
 		if member.AcceptsReplicas() {
-			list.Endpoints = append(list.Endpoints, schema.Endpoint{URL: member.Endpoint, Zone: member.Zone})
+			list.Endpoints = append(list.Endpoints, schema.Endpoint{URL: member.Endpoint, Zone: member.Zone, Site: member.SiteLabel})
 		}
 	}
 	return list, nil

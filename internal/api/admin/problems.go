@@ -24,16 +24,17 @@ const (
 
 // diagnoseProblems lists the problems, the most urgent first.
 func (b *statusBuilder) diagnoseProblems() {
-	silentZones := b.diagnoseZones()
+	isInOutage := b.diagnoseOutages()
 	b.diagnoseShards()
 	b.diagnoseDivergences()
 	b.diagnoseContent()
 	b.diagnosePlacement()
+	b.diagnoseSiteLabels()
 	b.diagnoseLinks()
 	b.diagnoseMaintenance()
 	hosts := map[string]bool{}
 	for _, node := range b.Nodes {
-		if !slices.Contains(silentZones, node.Zone) {
+		if !isInOutage[node.ID] {
 			b.diagnoseNode(&node)
 		}
 		if message := b.certificateErrors[node.ID]; message != "" {
@@ -132,11 +133,11 @@ func (b *statusBuilder) diagnoseContent() {
 func (b *statusBuilder) diagnosePlacement() {
 	const action = "they move apart automatically; if this stays, check `dedupvol node ls` or add a host"
 	if len(b.misplacedHosts) > 0 {
-		message := "content on " + formatHosts(b.misplacedHosts) + " may depend on one host or one zone"
+		message := "content on " + formatHosts(b.misplacedHosts) + " may depend on one host, zone or site"
 		b.addProblem("content_misplaced", message, action)
 	}
 	if b.misplacedCount > 0 {
-		message := "voters share a host or a zone in " + english.Plural(b.misplacedCount, "shard", "")
+		message := "voters share a host, a zone or a site in " + english.Plural(b.misplacedCount, "shard", "")
 		b.addProblem("voters_misplaced", message, action)
 	}
 }

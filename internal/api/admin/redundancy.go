@@ -57,7 +57,7 @@ func (b *statusBuilder) addRedundancy(survey *control.Survey) {
 		SchemeLimitedByZones:           summary.IsLimitedByZones,
 		SchemeSurvivesZoneLoss:         summary.SurvivesZoneLoss,
 	}
-	b.addZoneTolerance(redundancy.NewTopology(members, 0), summary.Scheme, len(uncertainHosts) > 0)
+	b.addDomainTolerance(redundancy.NewTopology(members, 0), summary.Scheme, len(uncertainHosts) > 0)
 }
 
 // countCollocatedNodes returns how many blobs of one content may be on a host that has another one.

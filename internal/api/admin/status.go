@@ -179,7 +179,8 @@ func describeMember(member core.Member) *schema.Node {
 		member.RepairDeferredUntil = 0
 	}
 	return &schema.Node{
-		ID: member.ID.String(), Host: member.Host, Zone: member.Zone, Address: member.Address, URL: member.Endpoint,
+		ID: member.ID.String(), Host: member.Host, Zone: member.Zone, Site: member.SiteLabel,
+		Address: member.Address, URL: member.Endpoint,
 		Liveness: member.Liveness.String(), Role: member.Role.String(), IsSlow: member.IsSlow,
 		MaintenanceUntil: describeDeadline(member.MaintenanceUntil), RepairDeferredUntil: describeDeadline(member.RepairDeferredUntil),
 	}

@@ -21,7 +21,7 @@ const (
 
 // checkStop answers whether all shards and content stay available without the nodes of selectMembers.
 func (h *Handler) checkStop(r *http.Request) (any, error) {
-	if err := checkParameters(r, "node", "host", "zone"); err != nil {
+	if err := checkParameters(r, "node", "host", "zone", "site"); err != nil {
 		return nil, err
 	}
 	stopping, err := h.selectMembers(r)

@@ -36,7 +36,7 @@ func newVoterRings(members []core.Member) *ring.Set {
 func (p *planInput) fillGroup(start ring.Start, size int) (group []*core.Member) {
 	for count := 1; count <= size; count++ {
 		group = p.rings.FillGroup(start, group,
-			ring.Constraints{Size: count, MaxPerZone: 1, GetEligibility: getVoterEligibility})
+			ring.Constraints{Size: count, MaxPerDomain: 1, GetEligibility: getVoterEligibility})
 	}
 	return group
 }

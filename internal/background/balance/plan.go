@@ -55,7 +55,7 @@ type planInput struct {
 	// competingCounts is replicaCounts, for a busy shard only that of the busy ones. movingCounts is the part of it
 	// whose shards have a learner. Both are set only with rings.
 	competingCounts, movingCounts map[core.NodeID]int
-	// meanCounts holds the mean of replicaCounts in each zone, rounded down. planAction sets it.
+	// meanCounts holds the mean of replicaCounts in each domain, rounded down. planAction sets it.
 	meanCounts map[string]int
 	// mayRebalance is false while those counts may be out of date.
 	mayRebalance   bool
@@ -193,7 +193,7 @@ func (p *planInput) planReplacement(learner core.Member, voters []core.Member, k
 	switch displaced := p.chooseWorstVoter(append(slices.Clone(voters), learner)); {
 	case p.mayCatchUp(displaced):
 		return action{operation: wait}
-	case displaced.ID != learner.ID && displaced.Zone == learner.Zone && countSameZone(voters, learner) < len(voters):
+	case displaced.ID != learner.ID && displaced.GetDomain() == learner.GetDomain() && countSameDomain(voters, learner) < len(voters):
 		coverage.Mark("voter moved within a zone")
 		return action{operation: swapVoter, node: displaced.ID}
 	case keepsCount && displaced.ID == learner.ID:
@@ -238,8 +238,8 @@ func (p *planInput) computeMeanCounts() map[string]int {
 	means, nodeCounts := map[string]int{}, map[string]int{}
 	for _, member := range p.members {
 		if member.AcceptsReplicas() {
-			means[member.Zone] += p.replicaCounts[member.ID]
-			nodeCounts[member.Zone]++
+			means[member.GetDomain()] += p.replicaCounts[member.ID]
+			nodeCounts[member.GetDomain()]++
 		}
 	}
 	for zone, nodeCount := range nodeCounts {
@@ -250,7 +250,7 @@ func (p *planInput) computeMeanCounts() map[string]int {
 
 // getLoad ranks all nodes below the mean alike. They then fill in parallel, and not from each other.
 func (p *planInput) getLoad(member core.Member) int {
-	return max(p.replicaCounts[member.ID], p.meanCounts[member.Zone]-1)
+	return max(p.replicaCounts[member.ID], p.meanCounts[member.GetDomain()]-1)
 }
 
 // chooseCandidate returns the best node for a new replica, on a host that none of kept is on. It avoids the hosts of
@@ -276,8 +276,8 @@ func (p *planInput) chooseCandidateFunc(kept, voters []core.Member, isEligible f
 	return slices.MinFunc(candidates, p.compareBy(func(member core.Member) rank {
 		return rank{
 			toInt(member.ID == p.avoided), countSameHost(running, member), toInt(isFull(member)),
-			toInt(!p.isInGroup(member)), countSameZone(kept, member),
-			toInt(p.destination != nil && member.Zone == p.members[p.leader].Zone), p.getLoad(member),
+			toInt(!p.isInGroup(member)), countSameDomain(kept, member), countSameZone(kept, member),
+			toInt(p.destination != nil && member.GetDomain() == p.members[p.leader].GetDomain()), p.getLoad(member),
 		}
 	})), true
 }
@@ -288,14 +288,14 @@ func (p *planInput) chooseWorstVoter(voters []core.Member) core.Member {
 		_, isReplica := p.descriptor.FindReplica(voter.ID)
 		return rank{
 			toInt(voter.NeedsReplacement()), countSameHost(voters, voter), toInt(isReplica && p.isMissing(voter)),
-			toInt(voter.Space.IsReserveLow), toInt(!p.isInGroup(voter)), countSameZone(voters, voter),
+			toInt(voter.Space.IsReserveLow), toInt(!p.isInGroup(voter)), countSameDomain(voters, voter), countSameZone(voters, voter),
 			toInt(p.destination != nil && voter.ID != p.leader), p.replicaCounts[voter.ID],
 		}
 	}))
 }
 
 // isImprovement reports whether candidate is strictly better than the voter that it would displace.
-// Each such move frees a low reserve, fills the group, or lowers the zone crowding or the variance of the
+// Each such move frees a low reserve, fills the group, or lowers the crowding of a site or a zone or the variance of the
 // replica counts, so moves end.
 func (p *planInput) isImprovement(voters []core.Member, candidate core.Member) bool {
 	switch {
@@ -309,6 +309,7 @@ func (p *planInput) isImprovement(voters []core.Member, candidate core.Member) b
 	enlarged := append(slices.Clone(voters), candidate)
 	displaced := p.chooseWorstVoter(enlarged)
 	return candidate.ID != p.avoided && cmp.Or(
+		cmp.Compare(countSameDomain(enlarged, candidate), countSameDomain(enlarged, displaced)),
 		cmp.Compare(countSameZone(enlarged, candidate), countSameZone(enlarged, displaced)),
 		cmp.Compare(p.getLoad(candidate), p.getLoad(displaced))) < 0
 }
@@ -340,7 +341,7 @@ func (p *planInput) computeMoveWindow(next action, shardCount int) time.Duration
 	getExcess := func(member core.Member) int { return max(p.getLoad(member)-targetLoad, 0) }
 	var neighborCount, ownExcess, totalExcess, targetCount int
 	for _, replica := range p.descriptor.Replicas {
-		neighborCount += p.meanCounts[p.members[replica.Node].Zone] + 1
+		neighborCount += p.meanCounts[p.members[replica.Node].GetDomain()] + 1
 		ownExcess += getExcess(p.members[replica.Node])
 	}
 	window := moveSpacing * time.Duration(min(neighborCount, shardCount)+1)
@@ -367,7 +368,7 @@ func (p *planInput) isAvailable(member core.Member) bool {
 }
 
 // rank holds sort keys, the most significant first.
-type rank [8]int
+type rank [9]int
 
 // compareBy breaks ties by a hash of the shard and the node, so that all leaders of one shard agree
 // and different shards choose differently.
@@ -394,8 +395,12 @@ func countSameHost(members []core.Member, reference core.Member) int {
 	return countFunc(members, func(member core.Member) bool { return member.Host == reference.Host })
 }
 
+func countSameDomain(members []core.Member, reference core.Member) int {
+	return countFunc(members, func(member core.Member) bool { return member.GetDomain() == reference.GetDomain() })
+}
+
 func countSameZone(members []core.Member, reference core.Member) int {
-	return countFunc(members, func(member core.Member) bool { return member.Zone == reference.Zone })
+	return countFunc(members, func(member core.Member) bool { return member.SharesZone(&reference) })
 }
 
 func countFunc[T any](values []T, matches func(T) bool) int {

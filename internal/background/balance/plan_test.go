@@ -32,6 +32,8 @@ func parsePlanInput(t *testing.T, text string) *planInput {
 				member.Host = value
 			case "zone":
 				member.Zone = value
+			case "site":
+				member.Site = value
 			case "suspect":
 				member.Liveness, p.isCurrent[id] = core.Suspect, false
 			case "dead":

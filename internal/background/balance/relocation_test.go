@@ -88,7 +88,7 @@ func TestNoStepOfAMoveCrowdsAZone(t *testing.T) {
 						voters = append(voters, member)
 					}
 				}
-				require.False(t, hasBetterZone(voters, candidatesByZone), "%v", nodesByZone)
+				require.False(t, hasBetterZone(voters, slices.Collect(maps.Values(candidatesByZone))), "%v", nodesByZone)
 				for _, nodes := range nodesByZone {
 					require.True(t, p.descriptor.HasQuorumWithout(nodes), "%v", nodesByZone)
 				}

@@ -30,7 +30,7 @@ func (p *planInput) computeMinVoterCount(voterCount int) int {
 	return max(min(minimum, hostCount), activeCount, 2)
 }
 
-// computeVoterTarget returns the first of preferredVoterCounts, from minimum on, that survives the loss of any zone, or
+// computeVoterTarget returns the first of preferredVoterCounts, from minimum on, that survives the loss of any domain, or
 // else the first for which there are hosts. A host without space for the shard does not count.
 func (p *planInput) computeVoterTarget(minimum int) int {
 	if !p.allowsEvenVoters || minimum < SmallClusterVoters {
@@ -42,17 +42,17 @@ func (p *planInput) computeVoterTarget(minimum int) int {
 		hasSpace := !member.Space.IsReserveLow && (hasReplica || !isFull(member))
 		if hasSpace && !member.NeedsReplacement() && !isCounted[member.Host] {
 			isCounted[member.Host] = true
-			hostCounts[member.Zone]++
+			hostCounts[member.GetDomain()]++
 		}
 	}
 	counts := slices.DeleteFunc(slices.Clone(preferredVoterCounts), func(count int) bool {
 		return count < minimum || count > max(len(isCounted), minimum)
 	})
-	return counts[max(slices.IndexFunc(counts, func(count int) bool { return canSurviveZoneLoss(count, hostCounts) }), 0)]
+	return counts[max(slices.IndexFunc(counts, func(count int) bool { return canSurviveDomainLoss(count, hostCounts) }), 0)]
 }
 
-// canSurviveZoneLoss reports whether voterCount voters fit into zones of hostCounts with less than half in each.
-func canSurviveZoneLoss(voterCount int, hostCounts map[string]int) bool {
+// canSurviveDomainLoss reports whether voterCount voters fit into domains of hostCounts with less than half in each.
+func canSurviveDomainLoss(voterCount int, hostCounts map[string]int) bool {
 	capacity := 0
 	for _, hostCount := range hostCounts {
 		capacity += min(hostCount, (voterCount-1)/2)

@@ -23,7 +23,7 @@ func (s *zoneMoveSchedule) computeDelay(window time.Duration) time.Duration {
 	return time.Duration(s.windowFraction*float64(window)) - time.Since(s.plannedAt)
 }
 
-// isZoneMove reports whether next adds a replica in a zone that has too few of the voters.
+// isZoneMove reports whether next adds a replica in a site or a zone that has too few of the voters.
 func (p *planInput) isZoneMove(next action) bool {
 	if next.operation != addLearner || !next.isOptional {
 		return false
@@ -32,15 +32,14 @@ func (p *planInput) isZoneMove(next action) bool {
 	for _, replica := range p.descriptor.Replicas {
 		voters = append(voters, p.members[replica.Node])
 	}
-	target := p.members[next.node]
-	return hasBetterZone(voters, map[string][]core.Member{target.Zone: {target}})
+	return hasBetterZone(voters, [][]core.Member{{p.members[next.node]}})
 }
 
 // computeZoneMoveWindow returns the time in which the nodes in the zone of next can take a voter of every shard.
 func (p *planInput) computeZoneMoveWindow(next action, shardCount int) time.Duration {
 	targetCount := 0
 	for _, member := range p.members {
-		targetCount += toInt(member.AcceptsReplicas() && member.Zone == p.members[next.node].Zone)
+		targetCount += toInt(member.AcceptsReplicas() && member.GetDomain() == p.members[next.node].GetDomain())
 	}
 	return p.getTargetSpacing() * time.Duration(shardCount) / time.Duration(targetCount)
 }

@@ -81,23 +81,23 @@ func (m *Monitor) takeSample(ctx context.Context) (taken sample, ok bool) {
 	if probes.Wait() != nil {
 		return taken, false
 	}
-	if peer.Zone != self.Zone && third.Zone == peer.Zone {
-		// A round trip within a zone is no reference for one between zones.
+	if peer.Site != self.Site || !peer.SharesZone(&self) && third.SharesZone(&peer) {
+		// A round trip within a zone is no reference for one between zones, and each pair of sites has its own.
 		taken.reference.RoundTrip = taken.own.RoundTrip
 	}
 	return taken, true
 }
 
 // listReferences returns healthy members on distinct other hosts: the successors of self in ID order, those in
-// its zone first.
+// its zone first, and then those in its site.
 func listReferences(self core.Member, members []core.Member) (references []core.Member) {
 	position := slices.IndexFunc(members, func(member core.Member) bool { return member.ID == self.ID })
 	hosts := []string{self.Host}
-	for _, isOwnZone := range []bool{true, false} {
+	for distance := core.SameZone; distance <= core.OtherSite; distance++ {
 		for offset := 1; offset <= len(members) && len(references) < maxReferenceCount; offset++ {
 			member := &members[(position+offset)%len(members)]
 			isHealthy := member.AcceptsReplicas() && !member.IsSlow
-			if isHealthy && (member.Zone == self.Zone) == isOwnZone && !slices.Contains(hosts, member.Host) {
+			if isHealthy && self.GetDistance(member) == distance && !slices.Contains(hosts, member.Host) {
 				references, hosts = append(references, *member), append(hosts, member.Host)
 			}
 		}

@@ -67,14 +67,14 @@ func (p *placementAudit) mayMoveConfined(current *redundancy.Topology) bool {
 }
 
 type failureDomain struct {
-	host, zone  string
-	changeCount uint64
+	host, zone, site string
+	changeCount      uint64
 }
 
 // getFailureDomain returns the zero value until the node has joined.
 func (s *Service) getFailureDomain() failureDomain {
 	member, _ := s.config.Members.GetMember(s.self)
-	return failureDomain{host: member.Host, zone: member.Zone, changeCount: s.config.CountDomainChanges(s.self)}
+	return failureDomain{host: member.Host, zone: member.Zone, site: member.Site, changeCount: s.config.CountDomainChanges(s.self)}
 }
 
 // HasMisplacedContent reports whether local blobs may share a host or a zone with other blobs of their

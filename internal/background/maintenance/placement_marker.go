@@ -21,6 +21,7 @@ const placementMarkerKey = "mp"
 
 func computePlacementMarker(domain failureDomain, confinedUnder *redundancy.Topology) core.Fingerprint {
 	conditions := fmt.Appendf(nil, "%q %q %d", domain.host, domain.zone, domain.changeCount)
+	conditions = append(conditions, domain.site...)
 	if confinedUnder != nil {
 		conditions = append(conditions, confinedUnder.FormatDestinations()...)
 	}

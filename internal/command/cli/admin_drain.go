@@ -14,7 +14,7 @@ import (
 // drainableKind describes nodes or disks, which have the same commands to drain and remove them.
 type drainableKind struct {
 	noun, argumentHelp string
-	// hasZones means that --zone can take the place of the arguments.
+	// hasZones means that --zone and --site can take the place of the arguments.
 	hasZones bool
 	// resolveRoutes returns the route of each item that the arguments name. A route ends with the item's ID.
 	resolveRoutes func(context.Context, *cli.Command) ([]string, error)
@@ -34,7 +34,7 @@ func (k drainableKind) newDrainCommand() *cli.Command {
 		},
 	}
 	if k.hasZones {
-		drain.ArgsUsage, drain.Flags = "["+drain.ArgsUsage+"]", append(drain.Flags, newZoneFlag())
+		drain.ArgsUsage, drain.Flags = "["+drain.ArgsUsage+"]", append(drain.Flags, newZoneFlag(), newSiteFlag())
 	}
 	return drain
 }

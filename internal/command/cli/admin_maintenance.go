@@ -20,7 +20,7 @@ func newMaintenanceCommand() *cli.Command {
 		Name: "maintenance", Usage: "announce that nodes will be down, so that only endangered content is copied elsewhere",
 		ArgsUsage: "[NODE...]", Description: nodeArgumentHelp,
 		Flags: []cli.Flag{
-			newNonEmptyFlag("for", "`DURATION` from now, such as 90m, of at most 24h"), newZoneFlag(),
+			newNonEmptyFlag("for", "`DURATION` from now, such as 90m, of at most 24h"), newZoneFlag(), newSiteFlag(),
 			&cli.BoolFlag{Name: "cancel", Usage: "end the maintenance now"}, newJSONFlag(),
 		},
 		Action: func(ctx context.Context, command *cli.Command) error {

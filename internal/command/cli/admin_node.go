@@ -32,7 +32,11 @@ func newNodeCommand() *cli.Command {
 }
 
 func newZoneFlag() cli.Flag {
-	return &cli.StringSliceFlag{Name: "zone", Usage: "all nodes of the zone `NAME`; can be repeated"}
+	return &cli.StringSliceFlag{Name: "zone", Usage: "all nodes of the zone `NAME`, or SITE/NAME; can be repeated"}
+}
+
+func newSiteFlag() cli.Flag {
+	return &cli.StringSliceFlag{Name: "site", Usage: "all nodes of the site `NAME`; can be repeated"}
 }
 
 func printNodes(w io.Writer, list *schema.NodeList) {
@@ -45,7 +49,7 @@ func printNodes(w io.Writer, list *schema.NodeList) {
 			n.Role += ",maintenance"
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\n",
-			n.ID, n.Host, cmp.Or(n.Zone, "-"), n.Address, n.Liveness, n.Role,
+			n.ID, n.Host, cmp.Or(n.FormatZone(), "-"), n.Address, n.Liveness, n.Role,
 			formatSize(n.PhysicalBytes), formatSize(n.FreeBytes), n.BlobCount, n.ReplicaCount, n.LeaderCount,
 			cmp.Or(n.Version, "-"), cmp.Or(strings.Join(n.SecretIDs, ","), "-"))
 	}
@@ -59,10 +63,10 @@ func resolveNodeRoutes(ctx context.Context, command *cli.Command) (routes []stri
 	return routes, err
 }
 
-// resolveNodes returns the IDs of the nodes that the arguments and --zone name.
+// resolveNodes returns the IDs of the nodes that the arguments, --zone and --site name.
 func resolveNodes(ctx context.Context, command *cli.Command) ([]string, error) {
-	zones := command.StringSlice("zone")
-	if command.NArg()+len(zones) == 0 {
+	zones, sites := command.StringSlice("zone"), command.StringSlice("site")
+	if command.NArg()+len(zones)+len(sites) == 0 {
 		return nil, fmt.Errorf("wrong argument count 0 without --zone; usage: %s [options] %s", command.FullName(), command.ArgsUsage)
 	}
 	var list schema.NodeList
@@ -86,18 +90,8 @@ func resolveNodes(ctx context.Context, command *cli.Command) ([]string, error) {
 		}
 		ids = append(ids, matches...)
 	}
-	for _, zone := range zones {
-		previousCount := len(ids)
-		for _, node := range list.Nodes {
-			if zone != "" && node.Zone == zone {
-				ids = append(ids, node.ID)
-			}
-		}
-		if len(ids) == previousCount {
-			return nil, fmt.Errorf("no node is in zone %q; see `dedupvol node ls`", zone)
-		}
-	}
-	return ids, nil
+	selected, err := schema.SelectDomains(list.Nodes, zones, sites)
+	return append(ids, selected...), err
 }
 
 // matchNodes returns the IDs of those of nodes that have name as their host or peer address.

@@ -18,7 +18,7 @@ func newOKToStopCommand() *cli.Command {
 	return &cli.Command{
 		Name: "ok-to-stop", Usage: "exit 0 only if all shards and content stay available without the hosts",
 		ArgsUsage: "[HOST...]", Description: "HOST is a host name, or the ID or peer address of one node.",
-		Flags: []cli.Flag{newZoneFlag(), newJSONFlag()},
+		Flags: []cli.Flag{newZoneFlag(), newSiteFlag(), newJSONFlag()},
 		Action: func(ctx context.Context, command *cli.Command) error {
 			ids, err := resolveNodes(ctx, command)
 			if err != nil {

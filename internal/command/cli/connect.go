@@ -33,7 +33,7 @@ func newConnectionFlags() []cli.Flag {
 			Sources: newVariableChain("DEDUPVOL_CA_FILE"), TakesFile: true,
 		},
 		&cli.StringFlag{
-			Name: "prefer-zone", Usage: "discover the cluster's nodes and prefer those in `ZONE`",
+			Name: "prefer-zone", Usage: "discover the cluster's nodes and prefer those in `ZONE`, which may be SITE or SITE/ZONE",
 			Sources: newVariableChain("DEDUPVOL_PREFER_ZONE"),
 		},
 		&cli.DurationFlag{

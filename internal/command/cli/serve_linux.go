@@ -64,6 +64,7 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 			newStringSetting("host", hostname, &n.Host,
 				"failure domain `NAME`; two replicas never share one. If unset, all nodes on one kernel get the same"),
 			newStringSetting("zone", "", &n.Zone, "zone `NAME`; replicas span zones"),
+			newStringSetting("site", "", &n.Site, "data center `NAME`; replicas span sites, and the zones within them"),
 			newStringSetting("tls-cert", "", &config.CertificateFile,
 				"PEM certificate chain `FILE` for clients, reloaded when it changes"),
 			newStringSetting("tls-key", "", &config.KeyFile, "PEM private key `FILE`"),

@@ -28,7 +28,7 @@ func (t *Topology) AssessPlacement(content core.Content) Placement {
 	if _, canMove := t.findZoneMove(holders, scheme, size); canMove || holders.shareHost() {
 		return Misplaced
 	}
-	isOverLimit := func(holder core.Member) bool { return holders.countInZone(holder.Zone) > scheme.ParityCount }
+	isOverLimit := func(holder core.Member) bool { return holders.countInDomain(holder.GetDomain()) > scheme.ParityCount }
 	if slices.ContainsFunc(holders, isOverLimit) {
 		return Confined
 	}
@@ -80,9 +80,9 @@ func (h holderList) shareHost() bool {
 	return false
 }
 
-func (h holderList) countInZone(zone string) (count int) {
+func (h holderList) countInDomain(zone string) (count int) {
 	for index := range h {
-		if h[index].Zone == zone {
+		if h[index].GetDomain() == zone {
 			count++
 		}
 	}
@@ -96,7 +96,7 @@ func (t *Topology) findZoneMove(holders holderList, scheme core.Scheme, size cor
 		return 0, false
 	}
 	for index, holder := range slices.Backward(holders) {
-		if holders.countInZone(holder.Zone) <= scheme.ParityCount {
+		if holders.countInDomain(holder.GetDomain()) <= scheme.ParityCount {
 			continue
 		}
 		others := slices.Delete(slices.Clone(holders), index, index+1)
@@ -112,7 +112,7 @@ func (t *Topology) findZoneMove(holders holderList, scheme core.Scheme, size cor
 // zoneLimit of them.
 func (t *Topology) hasDestination(others holderList, zoneLimit int, isEligible func(*core.Member) bool) bool {
 	for _, zone := range slices.Sorted(maps.Keys(t.destinations)) {
-		if others.countInZone(zone) >= zoneLimit {
+		if others.countInDomain(zone) >= zoneLimit {
 			continue
 		}
 		for _, candidate := range t.destinations[zone] {

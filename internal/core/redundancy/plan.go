@@ -111,7 +111,7 @@ func (t *Topology) PlanSpareFragment(probed ProbeResult) (Plan, bool) {
 	// The other hosts of a zone in which none has answered may still be recorded as alive.
 	isSuspect := func(member core.Member) bool {
 		return member.ID == unconfirmed[0].Node && silent.findHost(member.Host) >= 0 ||
-			silent.countInZone(member.Zone) > 1 && present.countInZone(member.Zone) == 0
+			silent.countInDomain(member.GetDomain()) > 1 && present.countInDomain(member.GetDomain()) == 0
 	}
 	return Plan{
 		Action: Rebuild, Scheme: probed.Encoding.Scheme, Excluded: t.ListNodes(isSuspect),
@@ -151,8 +151,8 @@ func (t *Topology) planMove(plan Plan, size core.BlobSize, evacuated evacuation)
 	holders := t.listHolders(plan.Keep)
 	isExcluded := func(member core.Member) bool {
 		// A zone that is full, and so ignored, would get the blob back as soon as the move has freed space there.
-		isOverLimit := holders.countInZone(member.Zone) >= plan.Scheme.ParityCount && t.hasZoneLimit(plan.Scheme) &&
-			member.Zone != t.members[evacuated.source].Zone
+		isOverLimit := holders.countInDomain(member.GetDomain()) >= plan.Scheme.ParityCount && t.hasZoneLimit(plan.Scheme) &&
+			member.GetDomain() != t.members[evacuated.source].GetDomain()
 		return member.ID == evacuated.source ||
 			evacuated.isRebalancing && (isOverLimit || !t.staysBalanced(&member, size))
 	}
@@ -182,7 +182,7 @@ func (t *Topology) selectKept(present []core.Location, limit int) (kept []core.L
 	for _, location := range present {
 		member, isKnown := t.members[location.Node]
 		if isKnown && !member.NeedsReplacement() && holders.findHost(member.Host) < 0 {
-			zoneRanks[member.ID] = holders.countInZone(member.Zone)
+			zoneRanks[member.ID] = holders.countInDomain(member.GetDomain())
 			kept, holders = append(kept, location), append(holders, member)
 		}
 	}
@@ -204,7 +204,7 @@ func (t *Topology) planZoneMove(plan Plan, size core.BlobSize) Plan {
 	plan.Keep, plan.IsOptional = slices.Delete(plan.Keep, moved, moved+1), true
 	holders := t.listHolders(plan.Keep)
 	plan.Excluded = t.ListNodes(func(member core.Member) bool {
-		return member.Role == core.Active && holders.countInZone(member.Zone) >= plan.Scheme.ParityCount
+		return member.Role == core.Active && holders.countInDomain(member.GetDomain()) >= plan.Scheme.ParityCount
 	})
 	return plan
 }

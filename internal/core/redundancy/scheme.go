@@ -165,7 +165,7 @@ func Summarize(members []core.Member) Summary {
 	largest := Class{StoredSize: core.MaxFileSize}
 	t.largeSpaces = slices.Repeat([]int64{core.MaxFileSize}, len(t.largeSpaces)) // whatever the size of the disks
 	withoutZones := *t
-	withoutZones.zoneHostCounts = nil
+	withoutZones.domainHostCounts = nil
 	summary := Summary{Scheme: t.ChooseScheme(largest)}
 	summary.IsLimitedByZones = summary.Scheme != withoutZones.ChooseScheme(largest)
 	summary.SurvivesZoneLoss = t.spansZones(summary.Scheme)

@@ -17,7 +17,8 @@ const (
 	maxZoneLoad = 4
 )
 
-// Topology is an immutable snapshot of the members, by host and zone.
+// Topology is an immutable snapshot of the members, by host and domain. In this package, a zone is the result of
+// core.Member.GetDomain, and so a site in a cluster with sites.
 type Topology struct {
 	members map[core.NodeID]core.Member
 	// hostCount includes dead and draining hosts, so that an outage does not change the target schemes.
@@ -27,15 +28,16 @@ type Topology struct {
 	smallSpaces, largeSpaces []int64
 	// freeFraction is the free share of the space of all nodes that accept blobs.
 	freeFraction float64
-	// zoneHostCounts has the active hosts of each zone, dead ones too, and activeHostCount their sum. It is
+	// domainHostCounts has the active hosts of each zone, dead ones too, and activeHostCount their sum. It is
 	// nil if codes ignore the zones.
-	zoneHostCounts  map[string]int
-	activeHostCount int
+	domainHostCounts map[string]int
+	activeHostCount  int
 	// destinations has the nodes of each zone to which a blob can move.
 	destinations map[string][]destination
 	// A new code with more than maxNarrowDataCount data fragments needs fragments of minWideFragmentSize.
 	minFragmentSize, minWideFragmentSize int64
 	blockSize                            int64
+	hasSites, requiresTwoSites           bool
 }
 
 type destination struct {
@@ -63,12 +65,14 @@ func NewTopology(members []core.Member, blockSize int) *Topology {
 		if !member.NeedsReplacement() && member.FreeBytes >= minFreeBytes-minFreeBytes/core.FreeSpaceSteps {
 			acceptsSmall := member.CanStore(core.BlobSize{StoredBytes: t.blockSize, IsSmall: true})
 			added := destination{member.ID, member.Host, acceptsSmall}
-			t.destinations[member.Zone] = append(t.destinations[member.Zone], added)
+			t.destinations[member.GetDomain()] = append(t.destinations[member.GetDomain()], added)
 		}
 	}
 	t.hostCount = countHosts(members, func(member core.Member) bool { return member.Role != core.Removed })
 	t.usableHostCount = countHosts(members, func(member core.Member) bool { return !member.NeedsReplacement() })
-	t.zoneHostCounts, t.activeHostCount = countZoneHosts(members)
+	t.domainHostCounts, t.activeHostCount = countDomainHosts(members)
+	t.hasSites = len(members) > 0 && members[0].Site != ""
+	t.requiresTwoSites = t.hasSites && t.hasSecondSite()
 	diskHostCount := countHosts(members, func(member core.Member) bool {
 		return member.Role != core.Removed && member.HasDisks
 	})
@@ -82,16 +86,16 @@ func countHosts(members []core.Member, matches func(core.Member) bool) int {
 	return core.CountHosts(slices.Values(members), len(members), matches)
 }
 
-// countZoneHosts returns no counts if one zone has nearly all hosts. The others could not hold a copy of
+// countDomainHosts returns no counts if one zone has nearly all hosts. The others could not hold a copy of
 // everything, and one host with a wrong zone would otherwise turn all codes into replicas.
-func countZoneHosts(members []core.Member) (hostCounts map[string]int, totalCount int) {
+func countDomainHosts(members []core.Member) (hostCounts map[string]int, totalCount int) {
 	hostCounts = map[string]int{}
 	isCounted, largestCount := map[string]bool{}, 0
 	for _, member := range members {
 		if member.Role == core.Active && !isCounted[member.Host] {
 			isCounted[member.Host] = true
-			hostCounts[member.Zone]++
-			largestCount = max(largestCount, hostCounts[member.Zone])
+			hostCounts[member.GetDomain()]++
+			largestCount = max(largestCount, hostCounts[member.GetDomain()])
 		}
 	}
 	totalCount = len(isCounted)
@@ -117,6 +121,9 @@ func (t *Topology) ListNodes(matches func(core.Member) bool) (nodes []core.NodeI
 	slices.Sort(nodes)
 	return nodes
 }
+
+// HasSites reports whether the domains are sites.
+func (t *Topology) HasSites() bool { return t.hasSites }
 
 // HasSeveralZones reports whether more than one zone can take blobs.
 func (t *Topology) HasSeveralZones() bool { return len(t.destinations) > 1 }
@@ -167,7 +174,7 @@ func (t *Topology) CanSpreadOverZones(scheme core.Scheme) bool {
 
 // hasZoneLimit is spansZones if several zones have space.
 func (t *Topology) hasZoneLimit(scheme core.Scheme) bool {
-	return !scheme.IsCoded() || t.zoneHostCounts != nil
+	return !scheme.IsCoded() || t.domainHostCounts != nil
 }
 
 // GetZoneLimit returns the most blobs of scheme that one zone should hold. New fragments keep that limit even if
@@ -182,10 +189,10 @@ func (t *Topology) GetZoneLimit(scheme core.Scheme) int {
 // fitsZones reports whether code can be placed with at most its ParityCount of fragments in each zone.
 func (t *Topology) fitsZones(code core.Scheme) bool {
 	fragmentCount := 0
-	for _, hostCount := range t.zoneHostCounts {
+	for _, hostCount := range t.domainHostCounts {
 		fragmentCount += min(hostCount, code.ParityCount, maxZoneLoad*code.CountBlobs()*hostCount/t.activeHostCount)
 	}
-	return t.zoneHostCounts == nil || fragmentCount >= code.CountBlobs()
+	return t.domainHostCounts == nil || fragmentCount >= code.CountBlobs()
 }
 
 // GetMinCodedSize returns the size below which content keeps its replicas in any cluster: that of two fragments.

@@ -28,8 +28,9 @@ const (
 // Constraints describes a group. Its nodes are always on distinct hosts.
 type Constraints struct {
 	Size int
-	// MaxPerZone is exceeded only if no other host is eligible, and then as little as possible.
-	MaxPerZone     int
+	// MaxPerDomain is exceeded only if no other host is eligible, and then as little as possible. The nodes in a site
+	// spread evenly over its zones, if those have eligible hosts.
+	MaxPerDomain   int
 	GetEligibility func(*core.Member) Eligibility
 }
 
@@ -41,8 +42,10 @@ type Start struct {
 
 // Set is an immutable set of rings.
 type Set struct {
-	rings     [][]point
-	zoneCount int
+	rings       [][]point
+	domainCount int
+	// zoneCounts has the number of zones in each site. It is empty in a cluster without sites.
+	zoneCounts map[string]int
 }
 
 type point struct {
@@ -52,13 +55,18 @@ type point struct {
 
 // NewSet returns ringCount rings of members, which it retains.
 func NewSet(members []core.Member, ringCount int) *Set {
-	rings, zones := make([][]point, ringCount), map[string]bool{}
+	rings, domains := make([][]point, ringCount), map[string]bool{}
+	zoneCounts, isCounted := map[string]int{}, map[[2]string]bool{}
 	for index := range members {
 		member := &members[index]
 		if member.Role != core.Active {
 			continue
 		}
-		zones[member.Zone] = true
+		domains[member.GetDomain()] = true
+		if zone := [2]string{member.Site, member.Zone}; member.Site != "" && !isCounted[zone] {
+			isCounted[zone] = true
+			zoneCounts[member.Site]++
+		}
 		for ring := range rings {
 			rings[ring] = append(rings[ring], point{GetStart(ring, member.ID).Position, member})
 		}
@@ -66,12 +74,12 @@ func NewSet(members []core.Member, ringCount int) *Set {
 	for _, points := range rings {
 		slices.SortFunc(points, func(a, b point) int { return cmp.Compare(a.position, b.position) })
 	}
-	return &Set{rings: rings, zoneCount: max(len(zones), 1)}
+	return &Set{rings: rings, domainCount: max(len(domains), 1), zoneCounts: zoneCounts}
 }
 
 // SelectRings returns the first ringCount rings of s.
 func (s *Set) SelectRings(ringCount int) *Set {
-	return &Set{rings: s.rings[:ringCount], zoneCount: s.zoneCount}
+	return &Set{rings: s.rings[:ringCount], domainCount: s.domainCount, zoneCounts: s.zoneCounts}
 }
 
 // GetStart returns the position of node on ring.
@@ -131,31 +139,49 @@ func (s *Set) FillGroup(start Start, kept []*core.Member, constraints Constraint
 		return cmp.Compare(p.position, position)
 	})
 	group := slices.Clone(kept)
-	evenShare := (constraints.Size + s.zoneCount - 1) / s.zoneCount
-	for zoneLimit := max(constraints.MaxPerZone, evenShare); ; zoneLimit++ {
-		for _, eligibility := range []Eligibility{Preferred, Fallback} {
-			for step := 0; step < len(points) && len(group) < constraints.Size; step++ {
-				member := points[(first+step)%len(points)].member
-				if canAdd(group, member, zoneLimit) && constraints.GetEligibility(member) == eligibility {
-					group = append(group, member)
-				}
+	addNodes := func(domainLimit int, eligibility Eligibility, spreadsOverZones bool) {
+		for step := 0; step < len(points) && len(group) < constraints.Size; step++ {
+			member := points[(first+step)%len(points)].member
+			if canAdd(group, member, domainLimit) && (!spreadsOverZones || s.fitsZone(group, member, domainLimit)) &&
+				constraints.GetEligibility(member) == eligibility {
+				group = append(group, member)
 			}
 		}
-		if len(group) >= constraints.Size || zoneLimit >= constraints.Size {
+	}
+	evenShare := (constraints.Size + s.domainCount - 1) / s.domainCount
+	for domainLimit := max(constraints.MaxPerDomain, evenShare); ; domainLimit++ {
+		for _, eligibility := range []Eligibility{Preferred, Fallback} {
+			if len(s.zoneCounts) > 0 {
+				addNodes(domainLimit, eligibility, true)
+			}
+			addNodes(domainLimit, eligibility, false)
+		}
+		if len(group) >= constraints.Size || domainLimit >= constraints.Size {
 			return group
 		}
 	}
 }
 
-func canAdd(group []*core.Member, candidate *core.Member, zoneLimit int) bool {
-	sameZoneCount := 0
+func canAdd(group []*core.Member, candidate *core.Member, domainLimit int) bool {
+	sameDomainCount, domain := 0, candidate.GetDomain()
 	for _, member := range group {
 		if member.Host == candidate.Host {
 			return false
 		}
-		if member.Zone == candidate.Zone {
+		if member.GetDomain() == domain {
+			sameDomainCount++
+		}
+	}
+	return sameDomainCount < domainLimit
+}
+
+// fitsZone reports whether the zone of candidate has less than its share of the siteLimit nodes of its site.
+func (s *Set) fitsZone(group []*core.Member, candidate *core.Member, siteLimit int) bool {
+	sameZoneCount := 0
+	for _, member := range group {
+		if member.SharesZone(candidate) {
 			sameZoneCount++
 		}
 	}
-	return sameZoneCount < zoneLimit
+	return sameZoneCount*s.zoneCounts[candidate.Site] < siteLimit
 }

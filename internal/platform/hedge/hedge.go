@@ -23,6 +23,8 @@ type Operation[Result any] struct {
 	// DesiredCount, if higher, is the number of attempts that start at once. The operation then continues until that
 	// many have succeeded, or no node is left.
 	DesiredCount int
+	// IsSufficient, if set, judges the nodes of the first RequiredCount results. If it is false, one more is required.
+	IsSufficient func([]core.NodeID) bool
 	// HedgesExtra lets a delay start further attempts also after RequiredCount have succeeded.
 	HedgesExtra bool
 	// SpareCount, if higher, replaces maxSurplusAttempts.
@@ -101,6 +103,10 @@ func (h Operation[Result]) RunAttempts(ctx context.Context, peers *peerhealth.Tr
 			index := slices.Index(running, finished.node)
 			if finished.Err == nil {
 				results, succeeded = append(results, finished.Result), append(succeeded, finished.node)
+				if len(results) == h.RequiredCount && h.IsSufficient != nil && !h.IsSufficient(succeeded) {
+					h.RequiredCount++
+					baseCount, desiredCount = h.RequiredCount, max(desiredCount, h.RequiredCount)
+				}
 				if len(results) == desiredCount {
 					overtaken = slices.Clone(running[:index])
 				}

@@ -76,7 +76,7 @@ func (s *Service) runHeartbeats(ctx context.Context) {
 func (s *Service) chooseRelay(bypassEnd time.Time) core.NodeID {
 	current := s.mirror.view.Load()
 	recorded, _ := current.findMember(s.config.Self.ID)
-	if time.Now().Before(bypassEnd) || isRecordOutdated(recorded, s.config.Self) || s.detector.Load() != nil {
+	if time.Now().Before(bypassEnd) || isRecordOutdated(recorded, s.describeSelf()) || s.detector.Load() != nil {
 		return 0
 	}
 	return findRelay(current.presentMembers, recorded.ID, s.config.HeartbeatFanout)

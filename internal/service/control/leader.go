@@ -107,7 +107,7 @@ func (s *Service) serveAsLeader(
 // rebooted node serves while the control shard has no quorum.
 func isRecordOutdated(recorded, actual core.Member) bool {
 	return needsRegistration(recorded, actual) || recorded.HasDisks != actual.HasDisks ||
-		recorded.BootID != actual.BootID || recorded.DefaultHost != actual.DefaultHost
+		recorded.BootID != actual.BootID || recorded.DefaultHost != actual.DefaultHost || recorded.SiteLabel != actual.SiteLabel
 }
 
 // registerMember first calls member back, because a wrong address would evict the node that has it.

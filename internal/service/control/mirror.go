@@ -195,6 +195,7 @@ func (m *Mirror) publishView(position cursor, records []record) {
 		next.membersChanged = make(chan struct{})
 		slices.SortFunc(next.members, func(a, b core.Member) int { return cmp.Compare(a.ID, b.ID) })
 		mergeDefaultHosts(next.members)
+		assignSites(next.members)
 		next.presentMembers = slices.DeleteFunc(slices.Clone(next.members), func(member core.Member) bool {
 			return member.Role == core.Removed
 		})

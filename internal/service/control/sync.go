@@ -107,7 +107,7 @@ func (s *Service) callSilentMember(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	return s.mirror.fetchChanges(ctx, func(since cursor) (changes, error) {
-		request := &syncRequest{Sender: s.config.Self, Cursor: since, LostNodes: s.endpoint.Losses().ListDeclarations()}
+		request := &syncRequest{Sender: s.describeSelf(), Cursor: since, LostNodes: s.endpoint.Losses().ListDeclarations()}
 		response, err := syncMethod.CallAddress(ctx, s.endpoint, address, request)
 		if err != nil {
 			return changes{}, err
@@ -159,7 +159,7 @@ func (s *Service) samplePeers(addresses []string) []string {
 func (s *Service) syncFrom(ctx context.Context, call func(*syncRequest) (*syncResponse, error)) error {
 	hasUnrecordedLoss := false
 	err := s.mirror.fetchChanges(ctx, func(since cursor) (changes, error) {
-		response, err := call(&syncRequest{Sender: s.config.Self, Cursor: since})
+		response, err := call(&syncRequest{Sender: s.describeSelf(), Cursor: since})
 		if err == nil && response.Responder.Cluster != s.endpoint.Cluster() {
 			err = s.config.AdoptCluster(ctx, response.Responder)
 		}

@@ -31,11 +31,12 @@ type Faults struct {
 
 // Network connects transports to handlers by address. It is safe for concurrent use.
 type Network struct {
-	mu        sync.Mutex
-	random    *rand.Rand
-	faults    Faults
-	processes map[string]*process
-	blocked   map[route]bool
+	mu           sync.Mutex
+	random       *rand.Rand
+	faults       Faults
+	processes    map[string]*process
+	blocked      map[route]bool
+	getLinkDelay func(from, to string) time.Duration
 	// changed is closed and replaced when a route may have opened.
 	changed chan struct{}
 }
@@ -57,10 +58,11 @@ type process struct {
 // NewNetwork returns a network without faults. The seed determines its random choices.
 func NewNetwork(seed uint64) *Network {
 	return &Network{
-		random:    rand.New(rand.NewPCG(seed, 0)),
-		processes: map[string]*process{},
-		blocked:   map[route]bool{},
-		changed:   make(chan struct{}),
+		random:       rand.New(rand.NewPCG(seed, 0)),
+		processes:    map[string]*process{},
+		blocked:      map[route]bool{},
+		changed:      make(chan struct{}),
+		getLinkDelay: func(string, string) time.Duration { return 0 },
 	}
 }
 
@@ -97,6 +99,11 @@ func (n *Network) Heal() { n.updateState(func() { clear(n.blocked) }) }
 // SetFaults applies faults to the frames sent from now on.
 func (n *Network) SetFaults(faults Faults) { n.updateState(func() { n.faults = faults }) }
 
+// SetLinkDelay adds the result of getDelay to the one-way latency between two addresses. getDelay must not call n.
+func (n *Network) SetLinkDelay(getDelay func(from, to string) time.Duration) {
+	n.updateState(func() { n.getLinkDelay = getDelay })
+}
+
 // Pause holds all traffic to and from address until Resume.
 func (n *Network) Pause(address string) {
 	n.updateState(func() { n.getProcess(address).paused = true })
@@ -129,8 +136,9 @@ func (n *Network) getProcess(address string) *process {
 }
 
 // sampleDelivery decides whether a frame is lost, and its delay otherwise. It requires n.mu.
-func (n *Network) sampleDelivery() (delay time.Duration, lost bool) {
+func (n *Network) sampleDelivery(from, to *process) (delay time.Duration, lost bool) {
 	delay = n.faults.MinDelay + time.Duration(n.random.Float64()*float64(max(n.faults.MaxDelay-n.faults.MinDelay, 0)))
+	delay += n.getLinkDelay(from.address, to.address)
 	if n.random.Float64() < n.faults.LongDelayRate {
 		delay += time.Duration(n.random.Float64() * float64(n.faults.LongDelay))
 	}
@@ -153,7 +161,7 @@ func (n *Network) transmitFrame(from, to *process, deliver func()) {
 		copyCount++
 	}
 	for range copyCount {
-		switch delay, lost := n.sampleDelivery(); {
+		switch delay, lost := n.sampleDelivery(from, to); {
 		case lost:
 		case delay == 0:
 			n.enqueueTasks(to, deliver)

@@ -50,7 +50,7 @@ func (s *streamEnd) SendFrame(kind byte, payload []byte) error {
 		if s.owner.paused || s.peer.owner.paused || n.blocked[route{s.owner.address, s.peer.owner.address}] {
 			destination = nil
 		}
-		delay, lost := n.sampleDelivery()
+		delay, lost := n.sampleDelivery(s.owner, s.peer.owner)
 		n.mu.Unlock()
 		if lost || s.owner.ctx.Err() != nil {
 			s.cancel(errConnectionReset)

@@ -8,14 +8,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // restartBesideAbsentHosts requires that every shard serves without an operator when hosts stay absent, the power of
 // all others is cut, and one disk is rolled back (promise P3). The cut may interrupt the replacement of their voters.
 func (s *simulation) restartBesideAbsentHosts(ctx context.Context) {
+	if len(s.sites) > 0 { // The sites then replace the zones.
+		s.waitUntil("the upgrade is finalized", s.tryFinalization)
+	}
 	absent, voterCount := s.chooseAbsentHosts()
 	if len(absent) == 0 {
 		s.injectFaults(ctx)
@@ -36,13 +37,7 @@ func (s *simulation) restartBesideAbsentHosts(ctx context.Context) {
 
 	s.waitUntil("every shard has a leader beside the absent hosts", func() error { return checkLeaders(running) })
 	// A content can have its only replicas on the absent hosts and on the old disk, so this reads none.
-	for _, path := range s.paths {
-		statFile := func(ctx context.Context, n *node.Node) (core.File, error) { return n.Volume.Stat(ctx, path) }
-		s.waitUntil("every path serves beside the absent hosts", func() error {
-			return s.runReadOn(choose(running...), path, statFile)
-		})
-	}
-	s.waitUntil("a save succeeds beside the absent hosts", func() error { return s.putFile(choose(s.paths...)) })
+	s.checkService(running, "beside the absent hosts")
 	runOnEach(absent, (*instance).startAfterDelay)
 }
 
@@ -51,7 +46,7 @@ func (s *simulation) restartBesideAbsentHosts(ctx context.Context) {
 func (s *simulation) chooseAbsentHosts() (absent []*instance, voterCount int) {
 	others, hostCounts := s.shuffleOthers(s.victim), map[string]int{}
 	for _, i := range s.instances {
-		hostCounts[i.machine.zone]++
+		hostCounts[i.getDomain()]++
 	}
 	hasThreeZones := len(hostCounts) == 3
 	isLarge := len(s.instances) >= max(s.tunables.Balance.LargeClusterHosts, 6)
@@ -60,8 +55,8 @@ func (s *simulation) chooseAbsentHosts() (absent []*instance, voterCount int) {
 		return nil, 0
 	case hasThreeZones && drawBool(0.5):
 		recordMark("zone stayed absent")
-		zone := others[slices.IndexFunc(others, func(i *instance) bool { return i.machine.zone != s.victim.machine.zone })].machine.zone
-		return s.selectInstances(func(i *instance) bool { return i.machine.zone == zone }), 6
+		zone := others[slices.IndexFunc(others, func(i *instance) bool { return i.getDomain() != s.victim.getDomain() })].getDomain()
+		return s.selectInstances(func(i *instance) bool { return i.getDomain() == zone }), 6
 	case hasThreeZones || isLarge:
 		return others[:2], 6
 	}
@@ -75,7 +70,7 @@ func (s *simulation) checkVoters(count int) error {
 		for _, status := range i.getNode().Shards.ListStatuses() {
 			descriptor, voterCounts := status.Descriptor, map[string]int{}
 			for _, voter := range listVoters(descriptor) {
-				voterCounts[s.findInstance(voter).machine.zone]++
+				voterCounts[s.findInstance(voter).getDomain()]++
 			}
 			isCrowded := zoneCount == 3 && slices.Max(slices.Collect(maps.Values(voterCounts))) > 2
 			if descriptor.CountVoters() < count || isCrowded || descriptor.IsJoint() ||

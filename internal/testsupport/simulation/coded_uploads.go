@@ -87,6 +87,7 @@ func (i *instance) saveNewContent(content []byte, put volume.PutRequest) {
 		if err == nil {
 			i.checkDurability(result.File, start)
 			i.checkFragmentMargin(result.File, start)
+			i.checkSiteLoss(result.File, start)
 			i.startCheck(func(ctx context.Context, n *node.Node) error { return i.checkLink(ctx, n, put.Path) })
 		}
 		return err
@@ -129,5 +130,5 @@ func (s *simulation) hasZoneLimit() bool {
 	for _, i := range s.instances {
 		hostCounts[i.machine.zone]++
 	}
-	return !s.hasOperatorFaults && len(s.instances)-slices.Max(slices.Collect(maps.Values(hostCounts))) >= 3
+	return !s.hasOperatorFaults && len(s.sites) == 0 && len(s.instances)-slices.Max(slices.Collect(maps.Values(hostCounts))) >= 3
 }

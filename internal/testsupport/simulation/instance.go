@@ -12,9 +12,9 @@ import (
 
 // machine is a failure domain, with one power supply and one clock.
 type machine struct {
-	// host and zone are the --host and --zone of its nodes. By mistake, two machines can have one host.
-	host, zone  string
-	clockOffset time.Duration
+	// host, zone and site are the --host, --zone and --site of its nodes. By mistake, two machines can have one host.
+	host, zone, site string
+	clockOffset      time.Duration
 }
 
 // instance is what a supervisor keeps running: at most one process, on a machine, at an address and
@@ -40,7 +40,8 @@ func (s *simulation) allocateName(kind string) string {
 }
 
 func (s *simulation) newMachine() *machine {
-	return &machine{host: s.allocateName("host"), zone: choose(s.zones...)}
+	host := s.allocateName("host")
+	return &machine{host: host, zone: choose(s.zones...), site: s.chooseSite()}
 }
 
 // addInstance starts a process on a new machine.
@@ -109,11 +110,11 @@ func (s *simulation) findInstance(id core.NodeID) *instance {
 	return nil
 }
 
-// countDomains returns the numbers of distinct hosts and zones of instances.
+// countDomains returns the numbers of distinct hosts and domains of instances.
 func countDomains(instances []*instance) (hostCount, zoneCount int) {
 	hosts, zones := map[string]bool{}, map[string]bool{}
 	for _, i := range instances {
-		hosts[i.machine.host], zones[i.machine.zone] = true, true
+		hosts[i.machine.host], zones[i.getDomain()] = true, true
 	}
 	return len(hosts), len(zones)
 }

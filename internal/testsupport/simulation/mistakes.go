@@ -37,9 +37,11 @@ var operatorFaults = []fault{
 	{"truncated log", asNodeLoss(func(i *instance) { i.damageMetadata(i.disk.truncateNewestLog) })},
 	{"disk moved to a new machine", func(i *instance) { i.moveDisk(i.newMachine()) }},
 	{"disk moved to another member's machine", moveDiskToMember},
-	{"new --host", func(i *instance) { i.relabelMachine(i.allocateName("host"), i.machine.zone) }},
+	{"new --host", func(i *instance) { i.relabelMachine(i.allocateName("host"), i.machine.zone, i.machine.site) }},
 	{"another member's --host", copyHostLabel},
-	{"changed --zone", func(i *instance) { i.relabelMachine(i.machine.host, choose(i.zones...)) }},
+	{"changed --zone or --site", func(i *instance) {
+		i.relabelMachine(i.machine.host, choose(i.zones...), choose(i.instances...).machine.site)
+	}},
 	{"removal under load", removeUnderLoad},
 	{"status followed under load", func(i *instance) { i.followStatus() }},
 }
@@ -219,14 +221,14 @@ func moveDiskToMember(i *instance) {
 
 func copyHostLabel(i *instance) {
 	if source := i.shuffleOthers(i)[0].machine; i.reserveSpareHost() {
-		i.relabelMachine(source.host, source.zone)
+		i.relabelMachine(source.host, source.zone, source.site)
 	}
 }
 
 // relabelMachine does nothing on a host with several nodes, whose labels must agree.
-func (i *instance) relabelMachine(host, zone string) {
+func (i *instance) relabelMachine(host, zone, site string) {
 	if !i.sharesHost() {
-		i.reconfigure(func() { i.machine.host, i.machine.zone = host, zone })
+		i.reconfigure(func() { i.machine.host, i.machine.zone, i.machine.site = host, zone, site })
 	}
 }
 

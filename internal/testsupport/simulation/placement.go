@@ -61,15 +61,15 @@ func (s *simulation) checkBlobSpread(nodes []core.NodeID, scheme core.Scheme) er
 	blobCounts, isUsed, fullestZone := map[string]int{}, map[string]bool{}, ""
 	for _, holder := range holders {
 		isUsed[holder.machine.host] = true
-		if blobCounts[holder.machine.zone]++; blobCounts[holder.machine.zone] > blobCounts[fullestZone] {
-			fullestZone = holder.machine.zone
+		if blobCounts[holder.getDomain()]++; blobCounts[holder.getDomain()] > blobCounts[fullestZone] {
+			fullestZone = holder.getDomain()
 		}
 	}
 	if blobCounts[fullestZone] <= scheme.ParityCount || scheme.IsCoded() && s.hasDominantZone() {
 		return nil
 	}
 	for _, i := range s.instances {
-		if !isUsed[i.machine.host] && blobCounts[i.machine.zone] < scheme.ParityCount {
+		if !isUsed[i.machine.host] && blobCounts[i.getDomain()] < scheme.ParityCount {
 			return fmt.Errorf("the zones hold %v blobs of %s, and %s is free", blobCounts, scheme, i.name)
 		}
 	}
@@ -79,8 +79,8 @@ func (s *simulation) checkBlobSpread(nodes []core.NodeID, scheme core.Scheme) er
 // hasDominantZone reports whether one zone has more than seven eighths of the hosts, so that codes ignore zones.
 func (s *simulation) hasDominantZone() bool {
 	totalCount, _ := countDomains(s.instances)
-	return slices.ContainsFunc(s.zones, func(zone string) bool {
-		hostCount, _ := countDomains(s.selectInstances(func(i *instance) bool { return i.machine.zone == zone }))
+	return slices.ContainsFunc(slices.Concat(s.zones, s.sites), func(zone string) bool {
+		hostCount, _ := countDomains(s.selectInstances(func(i *instance) bool { return i.getDomain() == zone }))
 		return 8*hostCount > 7*totalCount
 	})
 }
@@ -95,7 +95,7 @@ func (s *simulation) checkSpread(nodes []core.NodeID) error {
 	if _, availableCount := countDomains(s.instances); zoneCount < min(len(nodes), availableCount) {
 		return fmt.Errorf("%d of %d zones hold nodes %v", zoneCount, availableCount, nodes)
 	}
-	return nil
+	return s.checkZonesWithinSites(holders)
 }
 
 func listDescriptors(n *node.Node) []shard.Descriptor {

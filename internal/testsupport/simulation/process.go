@@ -19,7 +19,8 @@ import (
 )
 
 // callTimeout bounds the calls that the checks and the operator make.
-const callTimeout = 5 * time.Second
+// A scan such as fsck also gets maxSerialHopCount times the delay between sites.
+const callTimeout, maxSerialHopCount = 5 * time.Second, 2000
 
 var (
 	errNodeDown   = fmt.Errorf("%w: the node is down", core.ErrUnavailable)
@@ -65,6 +66,7 @@ func (i *instance) startProcess() {
 	config.Transport, config.OnFatal = p, p.handleFatalError
 	config.Logger = slog.New(divergenceHandler{i.logger.Handler(), i.simulation}).With("at", i.name)
 	config.Address, config.Host, config.Zone = i.address, i.machine.host, i.machine.zone
+	config.Site = i.machine.site
 	config.Clock = func() time.Time { return time.Now().Add(i.machine.clockOffset) }
 	if start := time.Now(); drawBool(0.3) {
 		const busyCoreCount = 1024 // The node is strained on any machine that runs the simulation.
@@ -183,7 +185,7 @@ func (s *simulation) callAnyNode(function nodeFunction) error {
 func (i *instance) callNode(function nodeFunction) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	return i.callNodeWithTimeout(ctx, callTimeout, function)
+	return i.callNodeWithTimeout(ctx, callTimeout+maxSerialHopCount*i.siteDelay, function)
 }
 
 // callNodeWithTimeout leaves function running after timeout, as a client does that has given up.

@@ -23,6 +23,7 @@ type disturbance func(*simulation, context.Context)
 // scenario holds the parameters of one seed. They vary widely, and each seed enables only some
 // kinds of fault, because a bug that needs one kind repeated is hidden by a mixture of all.
 type scenario struct {
+	siteLayout
 	initialHostCount, clientCount           int
 	roundDuration, thinkTime, faultInterval time.Duration
 	syncLatency                             time.Duration
@@ -78,6 +79,7 @@ func drawScenario() *scenario {
 	if drawBool(0.3) {
 		s.addBulkDisks()
 	}
+	hasIncident := true
 	switch {
 	case drawBool(0.06):
 		s.rounds[rand.IntN(len(s.rounds))] = (*simulation).destroyQuorum
@@ -93,6 +95,11 @@ func drawScenario() *scenario {
 	case drawBool(0.08):
 		s.rounds[0], s.initialHostCount, s.zones = (*simulation).stopAwaitedHosts, choose(8, 8, 11), []string{""}
 		s.tunables.DeadTimeout, s.tunables.RepairDelay = 2*time.Second, time.Hour
+	default:
+		hasIncident = false
+	}
+	if s.tunables.RepairDelay != time.Hour { // stopAwaitedHosts needs one domain.
+		s.drawSites(hasIncident)
 	}
 	if s.initialHostCount > balance.SmallClusterVoters && drawBool(0.2) {
 		s.rounds = append(s.rounds, (*simulation).flapPartitions)

@@ -139,6 +139,7 @@ func recordMark(name string) { fmt.Println("mark:", name) }
 
 func (s *simulation) createCluster() {
 	s.network.SetFaults(s.healthyNetwork)
+	s.network.SetLinkDelay(s.getLinkDelay)
 	for range s.initialHostCount {
 		s.addInstance(s.allocateName("address"), newDisk())
 	}

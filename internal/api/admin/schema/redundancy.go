@@ -19,6 +19,10 @@ type Redundancy struct {
 	ToleratedZoneFailures int    `json:"tolerated_zone_failures"`
 	ZoneCount             int    `json:"zone_count"`
 	ZoneAction            string `json:"zone_action,omitempty"`
+	// The next three are the same for sites. SiteCount is zero if no node has one.
+	ToleratedSiteFailures int    `json:"tolerated_site_failures"`
+	SiteCount             int    `json:"site_count"`
+	SiteAction            string `json:"site_action,omitempty"`
 	// Scheme is the one that large content gets, such as "replicas(2)" or "rs(16,4)".
 	Scheme                 string `json:"scheme"`
 	SchemeLimitedByZones   bool   `json:"scheme_limited_by_zones"`

@@ -57,6 +57,7 @@ type Node struct {
 	ID      string `json:"id"`
 	Host    string `json:"host"`
 	Zone    string `json:"zone"`
+	Site    string `json:"site,omitempty"`
 	Address string `json:"address"`
 	URL     string `json:"url"`
 	// Version is that of the node's binary. It is empty if no report of the node is known.
@@ -109,6 +110,7 @@ type NodeList struct {
 type Endpoint struct {
 	URL  string `json:"url"`
 	Zone string `json:"zone"`
+	Site string `json:"site,omitempty"`
 }
 
 // EndpointList is the response to GET /v1/endpoints.

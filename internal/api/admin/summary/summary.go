@@ -19,7 +19,7 @@ import (
 // ListFigures returns the figures of status in display order. It ignores status.Summary.
 func ListFigures(status *schema.Status) []schema.Figure {
 	figures := slices.Concat(listSpaceFigures(status), listRetentionFigures(status.InactiveRules), listMaintenanceFigures(status.Nodes),
-		[]schema.Figure{describeTolerance(&status.Redundancy)}, listZoneFigures(&status.Redundancy))
+		[]schema.Figure{describeTolerance(&status.Redundancy)}, listDomainFigures(&status.Redundancy))
 	return append(figures, describeScheme(&status.Redundancy),
 		schema.Figure{
 			Name: "encoding", Label: "Encoding", Value: formatQueue(status.EncodingQueuedCount),

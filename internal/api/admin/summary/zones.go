@@ -8,17 +8,21 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 )
 
-// listZoneFigures returns nothing for a cluster in one zone.
-func listZoneFigures(redundancy *schema.Redundancy) []schema.Figure {
-	if redundancy.ZoneCount < 2 {
-		return nil
+// listDomainFigures omits the zones or the sites of a cluster that has only one.
+func listDomainFigures(redundancy *schema.Redundancy) (figures []schema.Figure) {
+	addFigure := func(noun, label string, count, toleratedCount int, action string) {
+		figure := schema.Figure{
+			Name: noun + "_tolerance", Label: label, Note: fmt.Sprintf("of %d %ss", count, noun),
+			Value: english.Plural(toleratedCount, noun+" failure", ""),
+		}
+		if toleratedCount == 0 {
+			figure.Note, figure.IsWarning = action, true
+		}
+		if count > 1 {
+			figures = append(figures, figure)
+		}
 	}
-	figure := schema.Figure{
-		Name: "zone_tolerance", Label: "Zone tolerance", Note: fmt.Sprintf("of %d zones", redundancy.ZoneCount),
-		Value: english.Plural(redundancy.ToleratedZoneFailures, "zone failure", ""),
-	}
-	if redundancy.ToleratedZoneFailures == 0 {
-		figure.Note, figure.IsWarning = redundancy.ZoneAction, true
-	}
-	return []schema.Figure{figure}
+	addFigure("zone", "Zone tolerance", redundancy.ZoneCount, redundancy.ToleratedZoneFailures, redundancy.ZoneAction)
+	addFigure("site", "Site tolerance", redundancy.SiteCount, redundancy.ToleratedSiteFailures, redundancy.SiteAction)
+	return figures
 }

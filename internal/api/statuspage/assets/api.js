@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{code: string, message: string, action: string}} Problem
- * @typedef {{id: string, host: string, zone: string, address: string, liveness: string, slow?: boolean, maintenance_until?: string, role: string, version: string,
+ * @typedef {{id: string, host: string, zone: string, site?: string, address: string, liveness: string, slow?: boolean, maintenance_until?: string, role: string, version: string,
  *   physical_bytes: number, capacity_bytes: number, free_bytes: number, blob_count: number,
  *   corrupt_blob_count: number, replica_count: number, leader_count: number, disks?: {state: string}[], load?: NodeLoad}} Member
  * @typedef {{id: string, kind: string, start: string, leader: string, voters: string[],

@@ -55,7 +55,7 @@ export function createNodeView(parameters) {
   const columns = [
     { title: "Host", getValue: (node) => node.host },
     { title: "State", getValue: (node) => getNodeState(node).label, render: (node) => createBadge(getNodeState(node)) },
-    { title: "Zone", getValue: (node) => node.zone },
+    { title: "Zone", getValue: (node) => [node.site, node.zone].filter(Boolean).join("/") },
     { title: "Node", className: "identifier", getValue: (node) => node.id },
     { title: "Address", className: "identifier", getValue: (node) => node.address },
     { title: "Version", className: "identifier", getValue: (node) => node.version || "unknown" },

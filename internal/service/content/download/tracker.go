@@ -44,7 +44,7 @@ type tracker struct {
 
 type treeMember struct {
 	node       core.NodeID
-	zone       string
+	site, zone string
 	depth      int
 	childCount int
 	joinedAt   time.Time
@@ -68,28 +68,33 @@ func (t *tracker) serveJoin(_ context.Context, request *joinRequest) (*treePosit
 	})
 	t.lastRank++
 	position := &treePosition{Rank: t.lastRank}
-	if parent := chooseParent(tree, member.Zone); parent != nil {
+	if parent := chooseParent(tree, &member); parent != nil {
 		parent.childCount++
 		position.Depth, position.Parents = parent.depth+1, []core.NodeID{parent.node}
 	}
-	for _, index := range rand.Perm(len(tree)) {
-		if len(position.Parents) <= spareParentCount && !slices.Contains(position.Parents, tree[index].node) {
-			position.Parents = append(position.Parents, tree[index].node)
+	for _, isInSite := range []bool{true, false} {
+		for _, index := range rand.Perm(len(tree)) {
+			spare := &tree[index]
+			if len(position.Parents) <= spareParentCount && (spare.site == member.Site) == isInSite &&
+				!slices.Contains(position.Parents, spare.node) {
+				position.Parents = append(position.Parents, spare.node)
+			}
 		}
 	}
-	joined := treeMember{node: request.Node, zone: member.Zone, depth: position.Depth, joinedAt: time.Now()}
+	joined := treeMember{node: request.Node, site: member.Site, zone: member.Zone, depth: position.Depth, joinedAt: time.Now()}
 	t.trees.Add(request.Tree, append(tree, joined))
 	return position, nil
 }
 
-// chooseParent returns the earliest member with room for a child, if possible in zone. It returns nil for an empty tree.
-func chooseParent(tree []treeMember, zone string) (parent *treeMember) {
+// chooseParent returns the earliest member with room for a child, if possible in the zone of child, or else in its site. Only
+// the first relay of a site thus has a parent in another. It returns nil for an empty tree.
+func chooseParent(tree []treeMember, child *core.Member) (parent *treeMember) {
 	for index := range tree {
 		switch candidate := &tree[index]; {
 		case candidate.childCount >= maxChildCount:
-		case candidate.zone == zone:
+		case candidate.site == child.Site && candidate.zone == child.Zone:
 			return candidate
-		case parent == nil:
+		case parent == nil, parent.site != child.Site && candidate.site == child.Site:
 			parent = candidate
 		}
 	}

@@ -113,7 +113,7 @@ func (p *Placer) getCopyset(anchor core.Member) []*core.Member {
 func (g *placementGroups) computeCopyset(anchor core.Member) (copyset []*core.Member) {
 	constraints := ring.Constraints{
 		Size:           2,
-		MaxPerZone:     1,
+		MaxPerDomain:   1,
 		GetEligibility: func(*core.Member) ring.Eligibility { return ring.Preferred },
 	}
 	findPartner := func(start ring.Start) []*core.Member {
@@ -158,7 +158,7 @@ func (p *Placer) completeGroup(
 		kept = append(kept, &member)
 	}
 	groups, errorClass := p.getGroups(), core.ErrUnavailable
-	constraints := ring.Constraints{Size: scheme.CountBlobs(), MaxPerZone: groups.topology.GetZoneLimit(scheme)}
+	constraints := ring.Constraints{Size: scheme.CountBlobs(), MaxPerDomain: groups.topology.GetZoneLimit(scheme)}
 	constraints.GetEligibility = func(member *core.Member) ring.Eligibility {
 		switch {
 		case !member.AcceptsReplicas() || slices.Contains(exclude, member.ID):
@@ -173,11 +173,11 @@ func (p *Placer) completeGroup(
 	}
 	rings := groups.rings.SelectRings(groups.countRings(scheme))
 	if isSpread {
-		constraints.MaxPerZone = 1
+		constraints.MaxPerDomain = 1
 	}
 	start, getEligibility := rings.FindStart(kept, constraints), constraints.GetEligibility
 	constraints.GetEligibility = func(member *core.Member) ring.Eligibility {
-		if isSpread && member.Zone == kept[0].Zone {
+		if isSpread && member.GetDomain() == kept[0].GetDomain() {
 			return ring.Excluded
 		}
 		return getEligibility(member)

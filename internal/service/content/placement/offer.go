@@ -24,7 +24,7 @@ func (p *Placer) ChooseOfferNodes(fingerprint core.Fingerprint, voters []core.No
 	for index, voter := range voters {
 		members[index] = p.GetMember(voter)
 	}
-	slices.SortFunc(members, func(a, b core.Member) int { return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.ID, b.ID)) })
+	slices.SortFunc(members, func(a, b core.Member) int { return cmp.Or(cmp.Compare(a.GetDomain(), b.GetDomain()), cmp.Compare(a.ID, b.ID)) })
 	// Neighbors in that order go to different groups, which spreads each over the zones. The first bytes of a fingerprint
 	// are the same throughout a shard.
 	groupCount := len(members) / count
@@ -33,7 +33,7 @@ func (p *Placer) ChooseOfferNodes(fingerprint core.Fingerprint, voters []core.No
 	for index := firstIndex; len(chosen) < count; index += groupCount {
 		member := &members[index]
 		sharesDomain := func(other *core.Member) bool {
-			return other.Host == member.Host || other.Zone == member.Zone && groups.topology.HasSeveralZones()
+			return other.Host == member.Host || other.GetDomain() == member.GetDomain() && groups.topology.HasSeveralZones()
 		}
 		if p.getPenalty(member, size) > 0 || getUtilization(member) > groups.utilization+maxExcessUtilization ||
 			slices.ContainsFunc(chosen, sharesDomain) {

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxPlacementAttempts bounds the nodes that one write tries.
-	maxPlacementAttempts = 8
+	// MaxAttempts bounds the nodes that one write tries.
+	MaxAttempts = 8
 	// maxSampleCount bounds the random draws for one choice, before a scan of all members.
 	maxSampleCount = 8
 )
@@ -84,7 +84,7 @@ func (p *Placer) newSelector(
 	return func(active []core.NodeID) (node core.NodeID, ok bool) {
 		if len(tried) < len(preferred) {
 			node, ok = preferred[len(tried)], true
-		} else if len(tried) < maxPlacementAttempts {
+		} else if len(tried) < MaxAttempts {
 			var holders []core.Member
 			for _, location := range keep {
 				holder, isKnown := p.members.GetMember(location.Node)
@@ -133,15 +133,15 @@ func (p *Placer) listPreferredNodes(size core.BlobSize) []core.NodeID {
 
 // chooseNode takes the better of two random healthy nodes from the copyset of holders[0]. That choice
 // selects a placement group, which determines the further replicas. The content of a new upload ends on any two of
-// holders and the result, so with isUpload each of them should have a zone of its own.
+// holders and the result, so with isUpload each of them should have a domain of its own.
 func (p *Placer) chooseNode(
 	size core.BlobSize, holders []core.Member, isUpload bool, tried []core.NodeID,
 ) (core.NodeID, bool) {
-	sharesZone := func(member core.Member) bool {
-		return isUpload && slices.ContainsFunc(holders, func(holder core.Member) bool { return holder.Zone == member.Zone })
+	sharesDomain := func(member core.Member) bool {
+		return isUpload && slices.ContainsFunc(holders, func(holder core.Member) bool { return holder.GetDomain() == member.GetDomain() })
 	}
 	isCrowding := func(member core.Member) bool {
-		return sharesZone(member) && p.getGroups().topology.HasSeveralZones()
+		return sharesDomain(member) && p.getGroups().topology.HasSeveralZones()
 	}
 	if len(holders) > 1 {
 		if node, ok := p.chooseFurtherReplica(size, holders, isUpload, tried); ok {
@@ -152,8 +152,10 @@ func (p *Placer) chooseNode(
 	if len(holders) > 0 {
 		anchor = holders[0]
 	}
+	needsOtherSite := isUpload && len(holders) > 0 && p.RequiresTwoSites() &&
+		!slices.ContainsFunc(holders, func(holder core.Member) bool { return holder.Site != anchor.Site })
 	isAllowed := func(member *core.Member) bool {
-		return member.Role == core.Active && !slices.Contains(tried, member.ID) &&
+		return member.Role == core.Active && (!needsOtherSite || member.Site != anchor.Site) && !slices.Contains(tried, member.ID) &&
 			!slices.ContainsFunc(holders, func(holder core.Member) bool { return holder.Host == member.Host })
 	}
 	var choices []*core.Member
@@ -179,7 +181,7 @@ func (p *Placer) chooseNode(
 		return 0, false
 	}
 	getCost := func(member *core.Member) int {
-		return 3*p.getPenalty(member, size) + countTrue(member.Zone == anchor.Zone, sharesZone(*member))
+		return 3*p.getPenalty(member, size) + countTrue(member.GetDomain() == anchor.GetDomain(), sharesDomain(*member))
 	}
 	return slices.MinFunc(choices, func(a, b *core.Member) int { return getCost(a) - getCost(b) }).ID, true
 }
@@ -200,7 +202,7 @@ func (p *Placer) NewReadSelector(replicas []core.Location) hedge.Selector {
 	self := p.GetMember(p.self)
 	getCost := func(location core.Location) int {
 		member, status := p.GetMember(location.Node), p.peers.GetStatus(location.Node)
-		distance := countTrue(member.ID != self.ID, member.Host != self.Host, member.Zone != self.Zone)
+		distance := countTrue(member.ID != self.ID, member.Host != self.Host) + int(self.GetDistance(&member))
 		return int(status.ReadHealth)<<24 + distance<<20 + status.Load
 	}
 	remaining := slices.Clone(replicas)

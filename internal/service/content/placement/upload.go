@@ -11,11 +11,15 @@ func (p *Placer) CountInitialReplicas(size core.BlobSize) int {
 	return p.getGroups().topology.CountInitialReplicas(size)
 }
 
-// IsSpread reports whether nodes are in several zones, or only one zone can take blobs.
+// RequiresTwoSites reports whether a save must wait until IsSpread holds for its replicas.
+func (p *Placer) RequiresTwoSites() bool { return p.getGroups().topology.RequiresTwoSites() }
+
+// IsSpread reports whether nodes are in several domains, or only one domain can take blobs and that suffices.
 func (p *Placer) IsSpread(nodes []core.NodeID) bool {
-	zone := p.GetMember(nodes[0]).Zone
-	isElsewhere := func(node core.NodeID) bool { return p.GetMember(node).Zone != zone }
-	return !p.getGroups().topology.HasSeveralZones() || slices.ContainsFunc(nodes[1:], isElsewhere)
+	domain := p.GetMember(nodes[0]).GetDomain()
+	isElsewhere := func(node core.NodeID) bool { return p.GetMember(node).GetDomain() != domain }
+	topology := p.getGroups().topology
+	return !topology.HasSeveralZones() && !topology.RequiresTwoSites() || slices.ContainsFunc(nodes[1:], isElsewhere)
 }
 
 // GetStreamSize returns the size that a large body of unknown size is assumed to reach.

@@ -76,3 +76,18 @@ func TestUploadsOfANodeUseFewSetsOfThreeHosts(t *testing.T) {
 		require.LessOrEqual(t, len(isUsed), 2*replicaRingCount, "%d zones", zoneCount)
 	}
 }
+
+func TestFragmentsSpreadOverSitesAndTheirZones(t *testing.T) {
+	p, _ := newTestPlacement(60, func(index int, member *core.Member) {
+		member.Site, member.Zone = fmt.Sprint(index%3), fmt.Sprint(index%4)
+	})
+	for range 100 {
+		nodes, err := p.ChooseNodes(core.Scheme{DataCount: 8, ParityCount: 4}, oneByte, nil, nil)
+		require.NoError(t, err)
+		isUsed := map[[2]string]bool{}
+		for _, node := range nodes {
+			isUsed[[2]string{p.GetMember(node).Site, p.GetMember(node).Zone}] = true
+		}
+		require.Len(t, isUsed, 12)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/platform/hedge"
+	"github.com/wutong-build/dedupvol/internal/service/content/placement"
 )
 
 // Sealed is the result of SealAll for one Upload.
@@ -52,14 +53,18 @@ type sealRun struct {
 }
 
 // runSeal returns once operation has succeeded on two hosts. If those share a zone, it waits up to operation.Delay for
-// a third. The operation then continues, for at most timeout in all unless that is zero, and finally release is called.
+// a third, and for two sites without a limit.
+// The operation then continues, for at most timeout in all unless that is zero, and finally release is called.
 func (u *Uploader) runSeal(
 	ctx context.Context, operation hedge.Operation[[]sealedBlob], timeout time.Duration, release func(*sealRun),
 ) *sealRun {
 	run := &sealRun{Uploader: u, ended: make(chan struct{})}
-	results, returned := make(chan []sealedBlob, operation.DesiredCount), make(chan struct{})
+	results, returned := make(chan []sealedBlob, placement.MaxAttempts), make(chan struct{})
 	defer close(returned)
 	operation.RequiredCount, operation.OnResult = redundancy.MinReplicaCount, func(blobs []sealedBlob) { results <- blobs }
+	if u.Placer.RequiresTwoSites() {
+		operation.IsSufficient = u.Placer.IsSpread
+	}
 	operationCtx, cancel := u.Group.BindContext(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, cancel)()
 	var operationErr error
@@ -82,7 +87,7 @@ func (u *Uploader) runSeal(
 		release(run)
 		close(run.ended)
 	}()
-	if isRunning := run.collectResults(results, operation.Delay); !isRunning {
+	if isRunning := run.collectResults(results, &operation); !isRunning {
 		run.err = cmp.Or(run.err, operationErr)
 	} else {
 		run.expectsExtra = len(run.acknowledged) < operation.DesiredCount
@@ -91,7 +96,7 @@ func (u *Uploader) runSeal(
 }
 
 // collectResults returns false if results was closed.
-func (r *sealRun) collectResults(results <-chan []sealedBlob, zoneDelay time.Duration) (isRunning bool) {
+func (r *sealRun) collectResults(results <-chan []sealedBlob, operation *hedge.Operation[[]sealedBlob]) (isRunning bool) {
 	var zoneTimeout <-chan time.Time
 	for {
 		select {
@@ -111,7 +116,9 @@ func (r *sealRun) collectResults(results <-chan []sealedBlob, zoneDelay time.Dur
 		if r.Placer.IsSpread(nodes) {
 			return true
 		}
-		zoneTimeout = time.After(zoneDelay)
+		if operation.IsSufficient == nil {
+			zoneTimeout = time.After(operation.Delay)
+		}
 	}
 }
 

@@ -1,0 +1,42 @@
+package volume_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+// The other sites take longer than all hedges, so hosts in the coordinator's own site would seal first.
+func TestSaveWaitsForAReplicaInASecondSite(t *testing.T) {
+	for _, sites := range []string{"abcabc", "abcabcabc", "ababab"} {
+		for _, size := range []int{1000, 3 << 20} {
+			synctest.Test(t, func(t *testing.T) {
+				var isDelayed atomic.Bool
+				c := testCluster{t, nodetest.Start(t, len(sites), nodetest.AssignSites(sites),
+					delayBlobSyncs(func(config *node.Config) time.Duration {
+						if isDelayed.Load() && config.Site != "a" {
+							return 4 * time.Second
+						}
+						return 0
+					}))}
+				time.Sleep(10 * time.Second)
+				isDelayed.Store(true)
+				data := generateData(size)
+				c.putFile(0, "file", data)
+				isElsewhere := false
+				for _, location := range c.lookUpEntry(data).Replicas {
+					member, _ := c.Nodes[0].Mirror.GetMember(location.Node)
+					isElsewhere = isElsewhere || member.Site != "a"
+				}
+				require.True(t, isElsewhere, "%d bytes in the sites %s", size, sites)
+				isDelayed.Store(false)
+			})
+		}
+	}
+}
