@@ -8,6 +8,7 @@
 # arguments of `dedupvol bench`, or "registry BYTES COUNT [CLIENTS]", which pushes new layers as Docker does. Each prints MB/s,
 # and for the servers the CPU time and the disk writes. Those omit conversions that start after the saves.
 # "window BYTES COUNT BENCH_ARGUMENT..." saves files beside that load, and prints how long each had only two replicas.
+# "profile FILE SECONDS CASE" also writes the merged CPU profile of the nodes in the first SECONDS of CASE, which needs go.
 #
 # BENCH is the load generator's binary, DATA_ROOT a directory on the disk to measure, and BASE_PORT the first port.
 # Requires curl, jq and openssl.
@@ -120,14 +121,30 @@ measure_window() {
   wait "$load_pid" 2>/dev/null || true
 }
 
+# profile_case FILE SECONDS CASE...
+profile_case() {
+  curl --fail --no-progress-meter --noproxy '*' --parallel --parallel-immediate --oauth2-bearer "$DEDUPVOL_TOKEN" \
+    --output "$directory/#1.pprof" \
+    "http://127.0.0.1:[$base_port-${urls[-1]##*:}:2]/v1/debug/pprof/profile?seconds=$2" &
+  local profiler_pid=$!
+  run_case "${@:3}"
+  wait "$profiler_pid"
+  go tool pprof -proto -output "$1" "$directory"/*.pprof 2>/dev/null
+}
+
+run_case() {
+  case $1 in
+  registry) push_layers "${@:2}" ;;
+  window) measure_window "${@:2}" ;;
+  profile) profile_case "${@:2}" ;;
+  *) run_bench "$@" ;;
+  esac
+}
+
 trap stop_system EXIT
 if [[ -f $system ]]; then start_dedupvol; else start_peer; fi
 for arguments in "${@:2}"; do
   read -ra words <<<"$arguments"
   printf '%s: ' "$arguments"
-  case ${words[0]} in
-  registry) push_layers "${words[@]:1}" ;;
-  window) measure_window "${words[@]:1}" ;;
-  *) run_bench "${words[@]}" ;;
-  esac
+  run_case "${words[@]}"
 done
