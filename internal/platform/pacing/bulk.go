@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/trial"
 )
 
 const (
@@ -46,7 +47,7 @@ func (g *BulkGate) WaitForPermit(ctx context.Context) {
 	g.mu.Lock()
 	cleared := g.cleared
 	g.mu.Unlock()
-	if cleared == nil {
+	if cleared == nil && !trial.IsSelected("paced") {
 		return
 	}
 	select {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/platform/trial"
 )
 
 const (
@@ -27,7 +28,7 @@ var errAbandoned = errors.New("stream was closed during a transfer")
 // OpenStream implements rpc.Transport. It returns once the peer has accepted the stream, so a
 // connection that died in the pool never reaches the caller.
 func (t *Transport) OpenStream(ctx context.Context, address string) (rpc.FrameStream, error) {
-	if conn := t.takeIdleConnection(address); conn != nil && t.needsRedial(conn) {
+	if conn := t.takeIdleConnection(address); conn != nil && (t.needsRedial(conn) || trial.IsSelected("no-pool")) {
 		conn.close()
 		t.closeIdleConnections(address, t.needsRedial)
 	} else if conn != nil {
