@@ -7,6 +7,8 @@
 # SYSTEM is a dedupvol binary, which runs as NODES (12) nodes, or a name of peers.sh. A CASE is "native" or "s3" and the
 # arguments of `dedupvol bench`, or "registry BYTES COUNT [CLIENTS]", which pushes new layers as Docker does. Each prints MB/s,
 # and for the servers the CPU time and the disk writes. Those omit conversions that start after the saves.
+# "multipart BYTES COUNT [CLIENTS]" uploads through S3 as `aws s3 cp` does, in parts of 8 MiB, ten at a time.
+# "cold-hash BYTES" evicts a file from the page cache, and prints the time of a save by its hash and the bytes that the nodes read.
 # "window BYTES COUNT BENCH_ARGUMENT..." saves files beside that load, and prints how long each had only two replicas.
 # "profile FILE SECONDS CASE" also writes the merged CPU profile of the nodes in the first SECONDS of CASE, which needs go.
 #
@@ -53,6 +55,8 @@ start_peer() {
   set -a
   eval "${settings/S3_ENDPOINTS=/DEDUPVOL_ENDPOINTS=}"
   set +a
+  IFS=', ' read -ra urls <<<"$DEDUPVOL_ENDPOINTS"
+  mapfile -t server_pids < <(cut -d' ' -f1 "$directory"/pids/*.pid)
 }
 
 run_bench() {
@@ -75,6 +79,19 @@ push_layer() {
   curl "${options[@]}" --request PUT --url-query "digest=sha256:${2##*/}" "$1$location"
 }
 
+# upload_parts URL FILE
+upload_parts() {
+  local options=(--silent --show-error --fail --noproxy '*' --aws-sigv4 "aws:amz:$AWS_REGION:s3"
+    --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" --header 'X-Amz-Content-Sha256: UNSIGNED-PAYLOAD')
+  local url=$1/bench/${2##*/} upload_id part number=0 transfers=() parts
+  upload_id=$(curl "${options[@]}" --request POST "$url?uploads=" | sed -nE 's|.*<UploadId>(.*)</UploadId>.*|\1|p')
+  for part in "$2".*; do transfers+=(--upload-file "$part" "$url?partNumber=$((++number))&uploadId=$upload_id"); done
+  parts=$(curl "${options[@]}" --no-progress-meter --parallel --parallel-immediate --parallel-max 10 --write-out '%{urlnum} %header{etag}\n' \
+    "${transfers[@]}" | sort -n | awk '{printf "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", $1 + 1, $2}')
+  curl "${options[@]}" --header 'Content-Type: application/xml' --data "<CompleteMultipartUpload>$parts</CompleteMultipartUpload>" \
+    "$url?uploadId=$upload_id" | grep --quiet '<CompleteMultipartUploadResult'
+}
+
 # Prints the CPU ticks and the written bytes of the servers.
 read_costs() {
   local paths=("${server_pids[@]/#//proc/}")
@@ -82,21 +99,42 @@ read_costs() {
     "${paths[@]/%//stat}" "${paths[@]/%//io}"
 }
 
-# push_layers BYTES COUNT [CLIENTS]
-push_layers() {
-  local layers index=0 file before start
-  layers=$(mktemp -d "$directory/layers.XXXXXX")
+# time_uploads FUNCTION BYTES COUNT [CLIENTS] calls FUNCTION with a URL and a new file, whose name is its SHA-256.
+time_uploads() {
+  local files index=0 file before start
+  files=$(mktemp -d "$directory/files.XXXXXX")
   # shellcheck disable=SC2016
-  seq "$2" | xargs -P 16 -I {} sh -c 'head -c "$1" /dev/urandom >"$0"; mv "$0" "${0%/*}/$(openssl dgst -sha256 -r "$0" | cut -c -64)"' \
-    "$layers/{}" "$1"
-  sync -f "$layers"
-  export -f push_layer
+  seq "$3" | xargs -P 16 -I {} sh -c 'head -c "$1" /dev/urandom >"$0"; mv "$0" "${0%/*}/$(openssl dgst -sha256 -r "$0" | cut -c -64)"' \
+    "$files/{}" "$2"
+  local paths=("$files"/*)
+  if [[ $1 == upload_parts ]]; then printf '%s\n' "${paths[@]}" | xargs -P 16 -I {} split --bytes 8M --suffix-length 4 {} {}.; fi
+  sync -f "$files"
+  export -f push_layer upload_parts
   before=$(read_costs) start=$EPOCHREALTIME
-  for file in "$layers"/*; do echo "${urls[index++ % ${#urls[@]}]} $file"; done |
-    xargs -P "${3:-8}" -L 1 bash -ec 'push_layer "$@"' push
-  echo "$before $(read_costs) $start $EPOCHREALTIME" | awk -v megabytes=$(($1 * $2 / 1000000)) \
+  for file in "${paths[@]}"; do echo "${urls[index++ % ${#urls[@]}]} $file"; done |
+    xargs -P "${4:-8}" -L 1 bash -o pipefail -ec '"$@"' upload "$1"
+  echo "$before $(read_costs) $start $EPOCHREALTIME" | awk -v megabytes=$(($2 * $3 / 1000000)) \
     '{printf "%d MB/s, %.2f ms/MB, %.2f written\n", megabytes / ($6 - $5), ($3 - $1) * 10 / megabytes, ($4 - $2) / 1e6 / megabytes}'
-  rm -r "$layers"
+  rm -r "$files"
+}
+
+# Prints the bytes that the servers have read from files and sockets, cached or not.
+count_read_bytes() {
+  local paths=("${server_pids[@]/#//proc/}")
+  awk '/^rchar/ {bytes += $2} END {printf "%.0f\n", bytes}' "${paths[@]/%//io}"
+}
+
+# time_cold_saves BYTES saves by hash through five nodes that have not seen the file.
+time_cold_saves() {
+  local options=(--silent --show-error --fail --noproxy '*' --oauth2-bearer "$DEDUPVOL_TOKEN" --request PUT) hash before url times=()
+  hash=$(head -c "$1" /dev/urandom | curl "${options[@]}" --upload-file - "${urls[0]}/v1/files/cold/original" | jq -r .sha256)
+  find "$directory"/node-*/blobs -type f -exec dd if={} iflag=nocache count=0 status=none \; 2>/dev/null || true # Uploads vanish.
+  before=$(count_read_bytes)
+  for url in "${urls[@]:1:5}"; do
+    times+=("$(curl "${options[@]}" --header 'X-Checksum-Deploy: true' --header "X-Checksum-Sha256: $hash" --output /dev/null \
+      --write-out '%{time_total}' "$url/v1/files/cold/$SRANDOM")")
+  done
+  echo "$(printf '%s\n' "${times[@]}" | awk '{printf "%.1f ", $1 * 1000}')ms, $((($(count_read_bytes) - before) / 5000)) kB read for each"
 }
 
 # time_third_replica URL BYTES: prints the milliseconds from the acknowledgement until more than two hosts are listed.
@@ -134,7 +172,9 @@ profile_case() {
 
 run_case() {
   case $1 in
-  registry) push_layers "${@:2}" ;;
+  registry) time_uploads push_layer "${@:2}" ;;
+  multipart) time_uploads upload_parts "${@:2}" ;;
+  cold-hash) time_cold_saves "$2" ;;
   window) measure_window "${@:2}" ;;
   profile) profile_case "${@:2}" ;;
   *) run_bench "$@" ;;
