@@ -33,10 +33,6 @@ func (l Layout) writeHeader(stripe int64, fragment int, checksums, cell []byte) 
 	copy(cell[identitySize:], checksums)
 }
 
-func appendChecksum(checksums, payload []byte) []byte {
-	return binary.BigEndian.AppendUint32(checksums, crc32.Checksum(payload, castagnoli))
-}
-
 // CheckCell returns core.ErrCorrupt unless cell is intact, and belongs to this encoding, stripe and fragment.
 func (l Layout) CheckCell(stripe int64, fragment int, cell []byte) error {
 	var problem string
@@ -45,7 +41,7 @@ func (l Layout) CheckCell(stripe int64, fragment int, cell []byte) error {
 		problem = fmt.Sprintf("has %d bytes, expected %d", len(cell), l.GetCellSize(stripe))
 	case !bytes.HasPrefix(cell, l.encodeIdentity(stripe, fragment)):
 		problem = fmt.Sprintf("has the identity %x of another cell", cell[:identitySize])
-	case !bytes.HasPrefix(cell[identitySize+crc32.Size*fragment:], appendChecksum(nil, cell[l.GetHeaderSize():])):
+	case binary.BigEndian.Uint32(cell[identitySize+crc32.Size*fragment:]) != crc32.Checksum(cell[l.GetHeaderSize():], castagnoli):
 		problem = "does not match its checksum"
 	default:
 		return nil

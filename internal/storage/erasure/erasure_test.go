@@ -209,3 +209,19 @@ func TestEncoderMemoryFollowsOnlyTheBlockCount(t *testing.T) {
 	require.Less(t, measureHeap()-initialHeap, int64(48<<20))
 	runtime.KeepAlive(encoder)
 }
+
+func BenchmarkEncoder(b *testing.B) {
+	for _, scheme := range []core.Scheme{{DataCount: 6, ParityCount: 3}, {DataCount: 16, ParityCount: 4}} {
+		b.Run(scheme.String(), func(b *testing.B) {
+			block := bytes.Repeat([]byte{1}, 1<<20)
+			b.SetBytes(int64(len(block)))
+			b.RunParallel(func(iterations *testing.PB) { // The stripes then compete for the shared cache.
+				encoder, err := NewEncoder(Layout{Scheme: scheme, CellSize: len(block)}, &discardingSink{})
+				for err == nil && iterations.Next() {
+					err = encoder.AppendBlock(block)
+				}
+				require.NoError(b, err)
+			})
+		})
+	}
+}

@@ -9,9 +9,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// parityChunkSize keeps a range of all payloads of a stripe in the CPU's cache while it is decoded and compared.
-const parityChunkSize = 32 << 10
-
 // stripeVerifier reads the stream back from finished cells, in the way that a reader of the fragments would.
 type stripeVerifier struct {
 	code *Code
@@ -25,18 +22,9 @@ type stripeVerifier struct {
 	tableChecksum uint32
 }
 
-// verifyStripe checks the next stripe, and verifies the blocks that end in it. offsets has the start of each block
+// verifyStripe verifies the blocks that end in the next stripe. offsets has the start of each block
 // so far, and the end of the last.
-func (v *stripeVerifier) verifyStripe(stripe int64, cells [][]byte, offsets []int64) error {
-	for fragment, cell := range cells {
-		if err := v.code.CheckCell(stripe, fragment, cell); err != nil {
-			return err
-		}
-	}
-	payloads := v.code.getPayloads(cells)
-	if err := v.checkParity(payloads); err != nil {
-		return fmt.Errorf("stripe %d: %w", stripe, err)
-	}
+func (v *stripeVerifier) verifyStripe(stripe int64, payloads [][]byte, offsets []int64) error {
 	whole := Range{Offset: stripe * v.code.getStripeCapacity(), Length: v.code.GetStripeSize(stripe)}
 	for _, extent := range v.code.MapRange(whole) {
 		if err := v.verifyBytes(payloads[extent.Fragment][extent.Offset:][:extent.Length], offsets); err != nil {
@@ -46,27 +34,21 @@ func (v *stripeVerifier) verifyStripe(stripe int64, cells [][]byte, offsets []in
 	return nil
 }
 
-// checkParity decodes the first ParityCount payloads from the others, and compares them. If they match, any
-// DataCount payloads yield the same data.
-func (v *stripeVerifier) checkParity(payloads [][]byte) error {
+// checkParity takes one range of each payload, and decodes the first ParityCount from the others. If those match, any
+// DataCount of chunks yield the same data.
+func (v *stripeVerifier) checkParity(chunks [][]byte) error {
 	for len(v.scratch) < v.code.ParityCount {
 		v.scratch = append(v.scratch, v.sink.Allocate(parityChunkSize))
 	}
-	expected, decoded := make([][]byte, len(payloads)), make([][]byte, len(payloads))
-	for offset := 0; offset < len(payloads[0]); offset += parityChunkSize {
-		for fragment, payload := range payloads {
-			expected[fragment] = payload[offset:min(offset+parityChunkSize, len(payload))]
-		}
-		copy(decoded, expected)
-		for fragment, chunk := range v.scratch {
-			decoded[fragment] = chunk[:0]
-		}
-		if err := v.code.codec.Reconstruct(decoded); err != nil {
-			return err
-		}
-		if !slices.EqualFunc(decoded[:len(v.scratch)], expected[:len(v.scratch)], bytes.Equal) {
-			return fmt.Errorf("%w: the parity does not match the data", core.ErrCorrupt)
-		}
+	decoded := slices.Clone(chunks)
+	for fragment, chunk := range v.scratch {
+		decoded[fragment] = chunk[:0]
+	}
+	if err := v.code.codec.Reconstruct(decoded); err != nil {
+		return err
+	}
+	if !slices.EqualFunc(decoded[:len(v.scratch)], chunks[:len(v.scratch)], bytes.Equal) {
+		return fmt.Errorf("%w: the parity does not match the data", core.ErrCorrupt)
 	}
 	return nil
 }
