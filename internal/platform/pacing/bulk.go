@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/trial"
 )
 
 const (
@@ -47,7 +46,7 @@ func (g *BulkGate) WaitForPermit(ctx context.Context) {
 	g.mu.Lock()
 	cleared := g.cleared
 	g.mu.Unlock()
-	if cleared == nil && !trial.IsSelected("paced") {
+	if cleared == nil {
 		return
 	}
 	select {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
-	"github.com/wutong-build/dedupvol/internal/platform/trial"
 )
 
 const (
@@ -28,7 +27,7 @@ var errAbandoned = errors.New("stream was closed during a transfer")
 // OpenStream implements rpc.Transport. It returns once the peer has accepted the stream, so a
 // connection that died in the pool never reaches the caller.
 func (t *Transport) OpenStream(ctx context.Context, address string) (rpc.FrameStream, error) {
-	if conn := t.takeIdleConnection(address); conn != nil && (t.needsRedial(conn) || trial.IsSelected("no-pool")) {
+	if conn := t.takeIdleConnection(address); conn != nil && t.needsRedial(conn) {
 		conn.close()
 		t.closeIdleConnections(address, t.needsRedial)
 	} else if conn != nil {

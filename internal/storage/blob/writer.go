@@ -8,7 +8,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/directio"
-	"github.com/wutong-build/dedupvol/internal/platform/trial"
 )
 
 const (
@@ -215,9 +214,6 @@ func (w *Writer) sealFile(key Key, layout Layout, flags encodingFlags) (core.Epo
 		return 0, err
 	}
 	m.queueMove(row)
-	if trial.IsSelected("two-syncs") {
-		return epoch, nil
-	}
 	return epoch, m.catalog.syncCatalog()
 }
 

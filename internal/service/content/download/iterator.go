@@ -7,7 +7,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/hedge"
-	"github.com/wutong-build/dedupvol/internal/platform/trial"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
@@ -129,11 +128,6 @@ func (i *blockIterator) readBlock() ([]byte, error) {
 // adjustDepth moves depth toward the read's share, as far as memory and the blocks in flight allow.
 func (i *blockIterator) adjustDepth() {
 	share := min(max(readaheadBudget/int(i.downloader.readaheadCount.Load()), minReadaheadDepth), MaxReadaheadDepth)
-	if trial.IsSelected("shallow") {
-		share = 2
-	} else if trial.IsSelected("paced") {
-		share = min(share, len(i.inFlight)+2)
-	}
 	remainingCount := len(i.inFlight) + int(i.endIndex-i.nextIndex)
 	target := max(min(share, remainingCount, i.maxDepth), len(i.inFlight))
 	for ; i.depth > target; i.depth-- {
