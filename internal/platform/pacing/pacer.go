@@ -102,6 +102,7 @@ type Pacer struct {
 type Pacers struct {
 	Congestion                                    *CongestionControl
 	Bulk                                          *BulkGate
+	BulkRate                                      *BulkLimiter
 	Repairs, Encodings, SmallRepairs, SmallCopies *Pacer
 	// Removals counts rows instead of bytes.
 	Removals *Pacer
@@ -122,6 +123,7 @@ func NewPacers(congestion *CongestionControl, blockSize int, hasDisks bool) Pace
 	return Pacers{
 		Congestion:   congestion,
 		Bulk:         &BulkGate{permit: make(chan struct{}, 1)},
+		BulkRate:     newBulkLimiter(congestion),
 		Repairs:      newPacer(repairPolicy),
 		Encodings:    newPacer(encodingPolicy),
 		SmallRepairs: newPacer(smallRepairPolicy),

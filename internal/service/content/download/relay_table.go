@@ -51,7 +51,15 @@ func (s *relayedSource) fetchBlock(ctx context.Context, index int64) (*verifiedB
 	if s.relay != nil {
 		return s.relay.fetchBlock(ctx, index, s.fetcher)
 	}
-	return s.downloader.fetchThroughCache(ctx, s.layout, index, s.layout.CountBlocks() == 1, s.fetcher.fetchBlock)
+	return s.downloader.fetchThroughCache(ctx, s.layout, index, s.layout.CountBlocks() == 1, s.fetchUncachedBlock)
+}
+
+// fetchUncachedBlock spaces the blocks of a readahead. Those of a relay do not wait, because its descendants would too.
+func (s *relayedSource) fetchUncachedBlock(ctx context.Context, index int64) (*verifiedBlock, error) {
+	if s.blockCount > 0 {
+		s.downloader.Pacers.BulkRate.WaitForBytes(ctx, s.layout.GetDataSize(index))
+	}
+	return s.fetcher.fetchBlock(ctx, index)
 }
 
 // relayTable holds this node's memberships of trees, by their first block, and serves their children.

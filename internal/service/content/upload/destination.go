@@ -93,6 +93,7 @@ func (u *Upload) shrinkCodingMemory(byteCount int64) {
 
 // sendBlock passes block to the destination or to the sample, and releases it.
 func (u *Upload) sendBlock(ctx context.Context, block *buffer.Buffer, end blob.Checkpoint) error {
+	u.uploader.Pacers.BulkRate.WaitForBytes(ctx, len(block.Data))
 	u.writeTee(block.Data)
 	if u.isSampling && !u.reserveCodingMemory(ctx) {
 		if err := u.openDestination(ctx); err != nil {
