@@ -6,7 +6,7 @@
 #
 # DEDUPVOL and BENCH are the binaries of the nodes and of the load generator, DATA_ROOT is a directory on the disk to
 # measure, and BASE_PORT the first port. CORES (32) is a multiple of 4, and the number of nodes. LARGE_RATE (30) and
-# SMALL_RATE (200) are saves per second, and SEED (1) fixes the large requests. Requires curl and jq.
+# SMALL_RATE (200) are saves per second. Requires curl and jq.
 set -euo pipefail
 
 repository=$(realpath "$(dirname "$0")/..")
@@ -19,7 +19,7 @@ export BENCH=${BENCH:-$DEDUPVOL}
 
 # run_large_load SECONDS has a generator of its own, whose hashing delays no small request.
 run_large_load() {
-  DEDUPVOL_TOKEN=$(<"$DATA_ROOT/token") "$BENCH" bench fleet-artifacts --heap 0 --content-key artifacts --count 100 --keep --seed "${SEED:-1}" \
+  DEDUPVOL_TOKEN=$(<"$DATA_ROOT/token") "$BENCH" bench fleet-artifacts --heap 0 --content-key artifacts --count 100 --keep \
     --endpoints "$(seq -s, -f 'http://127.0.0.1:%.0f' $((BASE_PORT + 1)) 2 $((BASE_PORT + 2 * node_count)))" \
     --rate "${LARGE_RATE:-30}" --duration "$1s"
 }

@@ -10,6 +10,7 @@
 # "multipart BYTES COUNT [CLIENTS]" uploads through S3 as `aws s3 cp` does, in parts of 8 MiB, ten at a time.
 # "cold-hash BYTES" evicts a file from the page cache, and prints the time of a save by its hash and the bytes that the nodes read.
 # "window BYTES COUNT BENCH_ARGUMENT..." saves files beside that load, and prints how long each had only two replicas.
+# "compressible DIRECTORY CASE" cuts the content of CASE from the files under DIRECTORY.
 # "profile FILE SECONDS CASE" also writes the merged CPU profile of the nodes in the first SECONDS of CASE, which needs go.
 #
 # BENCH is the load generator's binary, DATA_ROOT a directory on the disk to measure, and BASE_PORT the first port.
@@ -23,8 +24,7 @@ server_pids=() urls=()
 
 stop_system() {
   if [[ -f $system ]]; then
-    kill -KILL "${server_pids[@]}"
-    wait 2>/dev/null
+    { kill -KILL "${server_pids[@]}" && wait; } 2>/dev/null
   else
     "$scripts/peers.sh" stop "$system" "$directory"
   fi
@@ -62,6 +62,7 @@ start_peer() {
 run_bench() {
   local options=(--json --keep --heap 0)
   [[ $1 == native ]] || options+=(--s3)
+  [[ -z ${corpus:-} ]] || options+=(--corpus "$corpus")
   [[ $* == *duplicate* ]] || options+=("${server_pids[@]/#/--server-pids=}")
   "$bench" bench "${options[@]}" "${@:2}" | jq --raw-output '
     def round_number: (. * 100 | round) / 100;
@@ -99,17 +100,26 @@ read_costs() {
     "${paths[@]/%//stat}" "${paths[@]/%//io}"
 }
 
+# write_new_file PATH BYTES CORPUS renames the file to its SHA-256. With a CORPUS, its random start shifts all parts and blocks.
+write_new_file() {
+  if [[ $3 ]]; then
+    { head -c $((16 + RANDOM)) /dev/urandom && tar --create --directory "$3" . 2>/dev/null; } | head -c "$2" >"$1"
+  else
+    head -c "$2" /dev/urandom >"$1"
+  fi
+  [[ $(stat --format %s "$1") == "$2" ]] || { echo "the corpus $3 has fewer than $2 bytes" >&2 && return 1; }
+  mv "$1" "${1%/*}/$(openssl dgst -sha256 -r "$1" | cut -c -64)"
+}
+
 # time_uploads FUNCTION BYTES COUNT [CLIENTS] calls FUNCTION with a URL and a new file, whose name is its SHA-256.
 time_uploads() {
   local files index=0 file before start
   files=$(mktemp -d "$directory/files.XXXXXX")
-  # shellcheck disable=SC2016
-  seq "$3" | xargs -P 16 -I {} sh -c 'head -c "$1" /dev/urandom >"$0"; mv "$0" "${0%/*}/$(openssl dgst -sha256 -r "$0" | cut -c -64)"' \
-    "$files/{}" "$2"
+  export -f write_new_file push_layer upload_parts
+  seq "$3" | xargs -P 16 -I {} bash -ec 'write_new_file "$@"' write "$files/{}" "$2" "${corpus:-}"
   local paths=("$files"/*)
   if [[ $1 == upload_parts ]]; then printf '%s\n' "${paths[@]}" | xargs -P 16 -I {} split --bytes 8M --suffix-length 4 {} {}.; fi
   sync -f "$files"
-  export -f push_layer upload_parts
   before=$(read_costs) start=$EPOCHREALTIME
   for file in "${paths[@]}"; do echo "${urls[index++ % ${#urls[@]}]} $file"; done |
     xargs -P "${4:-8}" -L 1 bash -o pipefail -ec '"$@"' upload "$1"
@@ -176,6 +186,7 @@ run_case() {
   multipart) time_uploads upload_parts "${@:2}" ;;
   cold-hash) time_cold_saves "$2" ;;
   window) measure_window "${@:2}" ;;
+  compressible) corpus=$2 run_case "${@:3}" ;;
   profile) profile_case "${@:2}" ;;
   *) run_bench "$@" ;;
   esac
