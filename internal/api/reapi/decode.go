@@ -4,9 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"google.golang.org/grpc/encoding"
-	grpcproto "google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -22,16 +19,6 @@ const (
 	maxElementCount = 1 << 18
 	maxNestingDepth = 16
 )
-
-// codec leaves a received message encoded, in a *mem.Buffer.
-type codec struct{ encoding.CodecV2 }
-
-func newCodec() codec { return codec{encoding.GetCodecV2(grpcproto.Name)} }
-
-func (codec) Unmarshal(data mem.BufferSlice, destination any) error {
-	*destination.(*mem.Buffer) = data.MaterializeToBuffer(mem.DefaultBufferPool())
-	return nil
-}
 
 // decodeMessage grows memory by what message will occupy, and then decodes it. memory may be nil for a type without lists.
 func decodeMessage(ctx context.Context, data []byte, message proto.Message, memory *admission.Reservation) error {

@@ -87,7 +87,7 @@ func NewHandler(gate *access.Gate) http.Handler {
 		return stream.Context().Value(callKey{}).(*call).run(stream)
 	}
 	return handler{gate: gate, server: grpc.NewServer(
-		grpc.UnknownServiceHandler(dispatchCall), grpc.ForceServerCodecV2(newCodec()), grpc.MaxRecvMsgSize(maxMessageSize),
+		grpc.UnknownServiceHandler(dispatchCall), grpc.ForceServerCodecV2(codec{}), grpc.MaxRecvMsgSize(maxMessageSize),
 	)}
 }
 
