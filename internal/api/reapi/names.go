@@ -113,6 +113,8 @@ type resource struct {
 	instance
 	digest
 	isCompressed bool
+	// uploadID is empty for a download.
+	uploadID string
 }
 
 func (r resource) getPath() core.Path { return r.getBlobPath(r.digest) }
@@ -148,7 +150,7 @@ func parseResource(name string, isUpload bool) (parsed resource, err error) {
 		if len(segments) < 3 || segments[0] != "uploads" {
 			return refuseName()
 		}
-		segments = segments[2:]
+		parsed.uploadID, segments = segments[1], segments[2:]
 	}
 	if parsed.isCompressed = len(segments) > 1 && segments[0] == "compressed-blobs" && segments[1] == "zstd"; parsed.isCompressed {
 		segments = segments[1:]

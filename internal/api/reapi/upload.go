@@ -18,18 +18,10 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/compression"
 )
 
-const (
-	// maxBufferedBlobSize is what a client sends before any answer can stop it. A blob up to this size is saved from memory.
-	maxBufferedBlobSize = api.HTTP2WindowSize
-	// A compressed upload may exceed its content by 1/maxExpansionDivisor and maxExpansionBytes.
-	maxExpansionDivisor = 32
-	maxExpansionBytes   = 64 << 10
-)
+// maxBufferedBlobSize is what a client sends before any answer can stop it. A blob up to this size is saved from memory.
+const maxBufferedBlobSize = api.HTTP2WindowSize
 
-// errUnfinished ends an upload whose client has closed the stream without finish_write.
-var errUnfinished = errors.New("the stream ended without finish_write")
-
-// receiveBlob serves ByteStream.Write. An upload commits all of its bytes or none.
+// receiveBlob serves ByteStream.Write.
 func (c *call) receiveBlob(ctx context.Context) error {
 	first := &bytestream.WriteRequest{}
 	if err := c.receiveMessage(ctx, first, nil); errors.Is(err, io.EOF) {
@@ -42,20 +34,17 @@ func (c *call) receiveBlob(ctx context.Context) error {
 		return err
 	}
 	input := newChunkReader(ctx, c, first, blob)
-	switch {
-	case first.GetWriteOffset() != 0:
-		if err = c.checkUploaded(ctx, blob); errors.Is(err, core.ErrNotFound) {
-			err = fmt.Errorf("%w: write_offset %d differs from the committed size 0", core.ErrInvalid, first.GetWriteOffset())
-		}
-	case blob.size <= maxBufferedBlobSize:
+	if blob.size <= maxBufferedBlobSize && input.offset == 0 {
 		err = c.saveSmallBlob(ctx, blob, input)
-	default:
+	} else {
 		err = c.saveLargeBlob(ctx, blob, input)
 	}
 	response := &bytestream.WriteResponse{CommittedSize: blob.size}
 	switch {
 	case errors.Is(err, errUnfinished):
-		response.CommittedSize = 0
+		if response.CommittedSize, err = c.findCommittedSize(ctx, blob); err != nil {
+			return err
+		}
 	case err != nil:
 		return err
 	case blob.isCompressed && errors.Is(input.err, io.EOF):
@@ -81,10 +70,13 @@ func (c *call) queryWriteStatus(
 	if err != nil {
 		return nil, err
 	}
+	c.waitForLastPart(ctx, blob)
+	response := &bytestream.QueryWriteStatusResponse{CommittedSize: blob.size, Complete: true}
 	if err = c.checkUploaded(ctx, blob); errors.Is(err, core.ErrNotFound) {
-		return &bytestream.QueryWriteStatusResponse{}, nil
+		response.Complete = false
+		response.CommittedSize, err = c.findCommittedSize(ctx, blob)
 	}
-	return &bytestream.QueryWriteStatusResponse{CommittedSize: blob.size, Complete: true}, err
+	return response, err
 }
 
 func (c *call) saveSmallBlob(ctx context.Context, blob resource, input *chunkReader) error {
@@ -133,62 +125,17 @@ func (c *call) saveLargeBlob(ctx context.Context, blob resource, input *chunkRea
 		}
 		request.MaySkipBody = true // The session also requires the link grant for that.
 	}
-	_, err := c.session.Put(ctx, request)
+	var err error
+	switch {
+	case blob.isResumable():
+		err = c.saveResumableBlob(ctx, blob, &request, input.offset)
+	case input.offset != 0:
+		err = newOffsetError(input.offset, 0)
+	default:
+		_, err = c.session.Put(ctx, request)
+	}
 	if errors.Is(err, compression.ErrInvalidStream) {
 		return fmt.Errorf("%w: %w", core.ErrInvalid, err)
 	}
 	return err
-}
-
-// chunkReader yields the data of the messages of an upload, and io.EOF after finish_write.
-type chunkReader struct {
-	ctx          context.Context
-	call         *call
-	resourceName string
-	// message is the last one that has arrived. Its data is the part that was not yet read.
-	message *bytestream.WriteRequest
-	// offset is the number of bytes that were read, of at most maxSize.
-	offset, maxSize int64
-	err             error
-}
-
-func newChunkReader(ctx context.Context, c *call, first *bytestream.WriteRequest, blob resource) *chunkReader {
-	reader := &chunkReader{ctx: ctx, call: c, resourceName: first.GetResourceName(), message: first, maxSize: blob.size}
-	if blob.isCompressed {
-		reader.maxSize += blob.size/maxExpansionDivisor + maxExpansionBytes
-	}
-	return reader
-}
-
-func (r *chunkReader) Read(buffer []byte) (int, error) {
-	for r.err == nil && len(r.message.GetData()) == 0 {
-		r.err = r.receiveChunk()
-	}
-	if size := r.offset + int64(len(r.message.GetData())); r.err == nil && size > r.maxSize {
-		r.err = fmt.Errorf("%w: the upload has at least %d bytes, but its digest permits %d", core.ErrSizeMismatch, size, r.maxSize)
-	}
-	if r.err != nil {
-		return 0, r.err
-	}
-	count := copy(buffer, r.message.GetData())
-	r.message.Data, r.offset = r.message.GetData()[count:], r.offset+int64(count)
-	return count, nil
-}
-
-func (r *chunkReader) receiveChunk() error {
-	if r.message.GetFinishWrite() {
-		r.call.body.discardRest()
-		return io.EOF
-	}
-	switch err := r.call.receiveMessage(r.ctx, r.message, nil); {
-	case errors.Is(err, io.EOF):
-		return errUnfinished
-	case err != nil:
-		return err
-	case r.message.GetResourceName() != "" && r.message.GetResourceName() != r.resourceName:
-		return fmt.Errorf("%w: resource_name changed to %.200q within an upload", core.ErrInvalid, r.message.GetResourceName())
-	case r.message.GetWriteOffset() != r.offset:
-		return fmt.Errorf("%w: write_offset %d follows %d bytes", core.ErrInvalid, r.message.GetWriteOffset(), r.offset)
-	}
-	return nil
 }

@@ -22,7 +22,7 @@ func (v *Volume) ClaimPath(ctx context.Context, path core.Path, body *io.Reader)
 	if _, err := v.index.FindOrClaim(ctx, handle.claim); err != nil {
 		return func() {}, ctx.Err()
 	}
-	stopRenewals := handle.startRenewals(ctx, body, 0)
+	stopRenewals := handle.startRenewals(context.WithoutCancel(ctx), body, 0) // The save may outlast its request.
 	return func() {
 		stopRenewals()
 		go handle.abandonClaim(ctx) // No entry ever ends this claim.
