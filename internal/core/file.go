@@ -49,7 +49,7 @@ type File struct {
 	// IsTemporary excludes the file from the logical bytes. The namespace sets it on hidden files that
 	// expire, such as multipart parts, whose bytes count once they become part of a file or an image.
 	IsTemporary bool
-	// LastRead is recorded only under a Policy with IsSinceRead, and to its GetReadResolution.
+	// LastRead is recorded only as Policy.NeedsReadRecord says, and with KeptUntil.
 	LastRead Timestamp
 	// Created is the input of GetCreated. Zero stands for Modified.
 	Created Timestamp

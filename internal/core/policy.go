@@ -15,7 +15,7 @@ import (
 type Policy struct {
 	Prefix Path
 
-	// MaxAge is the age at which retention deletes a file or an image.
+	// MaxAge is the age at which retention deletes a file or an image. A rule with MaxBytes may have none.
 	MaxAge time.Duration
 	// IsSinceRead measures the age from the last read or write, instead of the last write.
 	IsSinceRead bool
@@ -41,10 +41,12 @@ type Policy struct {
 	IsPaused bool
 	// KeepReportedAge is the input of GetKeepReportedAge. It requires Version5.
 	KeepReportedAge time.Duration
+	// MaxBytes is the logical size beyond which the rule evicts its least recently used files. It requires Version5.
+	MaxBytes int64
 }
 
 // HasRetention reports whether p has a retention rule.
-func (p *Policy) HasRetention() bool { return p.MaxAge > 0 }
+func (p *Policy) HasRetention() bool { return p.MaxAge > 0 || p.MaxBytes > 0 }
 
 // HasQuota reports whether p has a quota.
 func (p *Policy) HasQuota() bool { return p.QuotaBytes > 0 }

@@ -21,6 +21,10 @@ const (
 	// once per maxReadResolution.
 	readRecordsPerMaxAge = 10
 	maxReadResolution    = time.Hour
+	// Under Policy.MaxBytes, the recorded use of a file is off by at most a useResolutionDivisor-th of the time since its
+	// write, and by at most maxUseResolution.
+	useResolutionDivisor = 10
+	maxUseResolution     = time.Second
 )
 
 // RetentionItem holds the times of what a rule keeps or deletes: a file, a directory, a tag or an untagged image. Each
@@ -71,6 +75,9 @@ func (p *Policy) ComputeCutoff(creations []Timestamp, now Timestamp) Timestamp {
 
 // ComputeExpiry returns the time at which item reaches MaxAge.
 func (p *Policy) ComputeExpiry(item RetentionItem) Timestamp {
+	if p.MaxAge == 0 {
+		return math.MaxInt64
+	}
 	if !p.IsSinceRead {
 		return max(item.LastWrite.Add(p.MaxAge), item.KeptUntil)
 	}
@@ -90,6 +97,24 @@ func (p *Policy) GetKeepReportedAge() time.Duration {
 // GetReadResolution returns the time after a file's last use during which a read is not recorded.
 func (p *Policy) GetReadResolution() time.Duration {
 	return min(p.MaxAge/readRecordsPerMaxAge, maxReadResolution)
+}
+
+// NeedsReadRecord reports whether the rule must learn of a read of file, by the clock of its shard.
+func (p *Policy) NeedsReadRecord(file *File) bool {
+	unusedTime := file.MeasureAge(file.GetLastUse())
+	if p.IsSinceRead && unusedTime >= p.GetReadResolution() {
+		return true
+	}
+	// An existence check precedes most reads of a kept file, and would not be recorded either.
+	if p.MaxBytes == 0 || file.Path.IsHidden() || p.IsKeptLongEnough(file.KeptUntil, file.Clock) {
+		return false
+	}
+	return unusedTime >= min(file.MeasureAge(file.GetLastWrite())/useResolutionDivisor, maxUseResolution)
+}
+
+// IsKeptLongEnough reports whether keptUntil covers GetKeepReportedAge from this instant. p and clock may be nil.
+func (p *Policy) IsKeptLongEnough(keptUntil Timestamp, clock *ShardClock) bool {
+	return clock != nil && keptUntil >= clock.ReadLatest().Add(p.GetKeepReportedAge())
 }
 
 // CheckVersion returns ErrVersionInactive if the rule of p cannot be evaluated at the version active. The nodes of

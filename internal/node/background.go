@@ -13,6 +13,7 @@ func (n *Node) listLeaderTasks() []multiraft.Task {
 		n.startBalancer(),
 		retention.NewTask(n.Mirror, n.Volume),
 		n.Fsck.NewRecheckTask(n.Mirror),
+		n.Evictor.RunRounds,
 		n.Fsck.NewComparisonTask(n.Mirror, n.Maintenance),
 	}
 	if n.config.NewFrontEndTask != nil {

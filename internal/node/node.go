@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/wutong-build/dedupvol/internal/background/eviction"
 	"github.com/wutong-build/dedupvol/internal/background/fsck"
 	"github.com/wutong-build/dedupvol/internal/background/health"
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
@@ -45,6 +46,7 @@ type Node struct {
 	Blobs       *blob.Store
 	Volume      *volume.Volume
 	Trees       *trees.Coordinator
+	Evictor     *eviction.Evictor
 	Fsck        *fsck.Checker
 	Maintenance *maintenance.Service
 	Repairer    *repair.Repairer
@@ -179,6 +181,7 @@ func (n *Node) openServices() (err error) {
 	n.Trees = trees.New(trees.Config{
 		Router: n.Router, Volume: n.Volume, Members: n.Mirror, GetGeneration: n.getTreeGeneration,
 	})
+	n.Evictor = eviction.New(n.Router, n.Mirror, n.Volume, n.quotas)
 	n.Repairer = repair.New(repair.Config{
 		Router: n.Router, Content: contents, Members: n.Mirror, Logger: c.Logger, BlockSize: n.Blobs.BlockSize(),
 	})

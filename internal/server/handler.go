@@ -42,7 +42,7 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 	logger := config.Node.Logger
 	administration := admin.NewHandler(admin.Config{
 		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router,
-		Fsck: local.Fsck, Volume: local.Volume, Trees: local.Trees, Logger: logger,
+		Fsck: local.Fsck, Evictor: local.Evictor, Volume: local.Volume, Trees: local.Trees, Logger: logger,
 	})
 	images := oci.NewHandler(oci.Config{
 		Volume: local.Volume, Tokens: local.Mirror, Policies: local.Mirror, Logger: logger,

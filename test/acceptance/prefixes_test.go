@@ -70,6 +70,25 @@ func TestPrefixCommands(t *testing.T) {
 	requireUsage(fileCount, fileCount)
 }
 
+func TestSizeRuleFromTheCommandLine(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
+	runLine := newLineRunner(t, cluster)
+	for _, path := range []string{"cache/old", "cache/new"} {
+		require.NoError(t, cluster.Nodes[0].PutFile(t.Context(), path, make([]byte, 1024)))
+	}
+	for message, arguments := range map[string][]string{
+		"needs an AGE or --max-size": {}, "AGE is empty": {"", "--max-size", "1KiB"}, "is not a size": {"--max-size", ""},
+		"less than 1 byte": {"1d", "--max-size", "0"}, "--keep-reported is empty": {"1d", "--keep-reported", ""},
+	} {
+		_, err := cluster.RunCommand(append([]string{"retention", "set", "cache/"}, arguments...)...)
+		require.ErrorContains(t, err, message)
+	}
+	require.Contains(t, runLine("retention set cache/ --max-size 1KiB --dry-run"), "1 file of 1.0 KiB")
+	runLine("retention set cache/ --max-size 2KiB --keep-reported 1h")
+	require.Regexp(t, `"cache/" +- +--max-size 2KiB --keep-reported 1h +active, 2.0 KiB used`, runLine("retention ls"))
+}
+
 func TestRetentionKeepsReadAndNewestFiles(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})

@@ -15,6 +15,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/access"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/background/eviction"
 	"github.com/wutong-build/dedupvol/internal/background/fsck"
 	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -46,6 +47,7 @@ type Config struct {
 	Mirror     *control.Mirror
 	Router     *routing.Router
 	Fsck       *fsck.Checker
+	Evictor    *eviction.Evictor
 	Volume     access.Volume
 	Trees      *trees.Coordinator
 	Logger     *slog.Logger

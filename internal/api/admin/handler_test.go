@@ -51,7 +51,7 @@ func (f *fixture) sendRequest(line string) *httptest.ResponseRecorder {
 func (f *fixture) newHandler(local *node.Node) *admin.Handler {
 	return admin.NewHandler(admin.Config{
 		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router, Fsck: local.Fsck,
-		Trees: local.Trees, Volume: local.Volume, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
+		Evictor: local.Evictor, Trees: local.Trees, Volume: local.Volume, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 	})
 }
 

@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/prometheus/common/model"
-
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/api/registry"
 	"github.com/wutong-build/dedupvol/internal/background/retention"
@@ -20,12 +18,12 @@ import (
 const maxPreviewExamples = 20
 
 func parseRule(r *http.Request) (core.Policy, error) {
-	err := checkParameters(r, "prefix", "max_age", "since_read", "keep_last", "untagged", "files_only", "paused")
+	err := checkParameters(r, "prefix", "max_age", "max_bytes", "keep_reported", "since_read", "keep_last", "untagged",
+		"files_only", "paused")
 	if err != nil {
 		return core.Policy{}, err
 	}
 	prefix, prefixErr := parsePolicyPrefix(r)
-	maxAge, ageErr := parseDuration("max_age", r.URL.Query().Get("max_age"))
 	isSinceRead, sinceReadErr := parseFlag(r, "since_read")
 	isUntaggedOnly, untaggedErr := parseFlag(r, "untagged")
 	isFilesOnly, filesOnlyErr := parseFlag(r, "files_only")
@@ -39,10 +37,12 @@ func parseRule(r *http.Request) (core.Policy, error) {
 		return core.Policy{}, fmt.Errorf("%w: keep_last %.40q is not from 0 to %d",
 			core.ErrInvalid, countText, core.MaxKeepLastCount)
 	}
-	return core.Policy{
-		Prefix: prefix, MaxAge: maxAge, IsSinceRead: isSinceRead, KeepLastCount: keepLastCount,
+	rule := core.Policy{
+		Prefix: prefix, IsSinceRead: isSinceRead, KeepLastCount: keepLastCount,
 		IsUntaggedOnly: isUntaggedOnly, CoversImages: !isFilesOnly, IsPaused: isPaused,
-	}, cmp.Or(prefixErr, ageErr, sinceReadErr, untaggedErr, filesOnlyErr, pausedErr)
+	}
+	limitErr := parseRuleLimits(r.URL.Query(), &rule)
+	return rule, cmp.Or(prefixErr, limitErr, sinceReadErr, untaggedErr, filesOnlyErr, pausedErr)
 }
 
 // pauseFeature names the pause in core.ErrVersionInactive. The nodes of core.Version4 would ignore it.
@@ -57,6 +57,9 @@ func (h *Handler) setRule(r *http.Request) (any, error) {
 	if err == nil && rule.IsPaused {
 		err = h.getVersion().Require(core.Version5, pauseFeature)
 	}
+	if err == nil {
+		err = h.checkCacheVersion(&rule)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -64,16 +67,25 @@ func (h *Handler) setRule(r *http.Request) (any, error) {
 }
 
 func (h *Handler) listRules(r *http.Request) (any, error) {
+	hasUsage, err := parseFlag(r, "usage")
+	if err != nil {
+		return nil, err
+	}
 	rules, err := h.listPolicies(r.Context(), (*core.Policy).HasRetention)
-	return h.describeRules(rules), err
+	list := h.describeRules(rules)
+	if hasUsage {
+		h.addRuleUsage(r.Context(), rules, list.Rules)
+	}
+	return list, err
 }
 
 func (h *Handler) describeRules(rules core.Policies) schema.RuleList {
 	list := schema.RuleList{Rules: []schema.Rule{}}
 	for _, rule := range rules {
 		list.Rules = append(list.Rules, schema.Rule{
-			Prefix: string(rule.Prefix), MaxAge: model.Duration(rule.MaxAge).String(), SinceRead: rule.IsSinceRead,
-			KeepLast: rule.KeepLastCount, Untagged: rule.IsUntaggedOnly, FilesOnly: !rule.CoversImages,
+			Prefix: string(rule.Prefix), MaxAge: formatRuleAge(rule.MaxAge), SinceRead: rule.IsSinceRead,
+			MaxBytes: rule.MaxBytes, KeepReported: formatRuleAge(rule.KeepReportedAge),
+			KeepLast: rule.KeepLastCount, Untagged: rule.IsUntaggedOnly, FilesOnly: !rule.CoversImages && rule.MaxAge > 0,
 			Paused: rule.IsPaused, AwaitsUpgrade: rule.CheckVersion(h.getVersion()) != nil,
 		})
 	}
@@ -114,7 +126,7 @@ func (h *Handler) setRulePause(r *http.Request, isPaused bool) (any, error) {
 func (h *Handler) previewRule(r *http.Request) (any, error) {
 	rule, err := parseRule(r)
 	if err == nil {
-		err = rule.CheckVersion(h.getVersion())
+		err = cmp.Or(rule.CheckVersion(h.getVersion()), h.checkCacheVersion(&rule))
 	}
 	if err == nil {
 		err = h.config.Mirror.Refresh(r.Context())
@@ -129,19 +141,25 @@ func (h *Handler) previewRule(r *http.Request) (any, error) {
 	preview := schema.RulePreview{Examples: []string{}}
 	rule = h.config.Mirror.PreviewPolicy(control.RetentionPart, rule, now)
 	scan := retention.Scan{Namespace: h.namespace, Policies: h.config.Mirror.ListPolicies(), Rule: rule, Now: now}
+	addFile := func(file *core.File) {
+		if !core.IsDirectoryMarker(file.Path, file.Size) {
+			preview.FileCount++
+		}
+		preview.LogicalBytes += file.GetTotalSize()
+		if len(preview.Examples) < maxPreviewExamples {
+			preview.Examples = append(preview.Examples, string(file.Path))
+		}
+	}
 	for files, err := range scan.FindExpired(r.Context(), "", "") {
 		if err != nil {
 			return nil, err
 		}
-		for _, file := range files {
-			if !core.IsDirectoryMarker(file.Path, file.Size) {
-				preview.FileCount++
-			}
-			preview.LogicalBytes += file.GetTotalSize()
-			if len(preview.Examples) < maxPreviewExamples {
-				preview.Examples = append(preview.Examples, string(file.Path))
-			}
+		for index := range files {
+			addFile(&files[index])
 		}
+	}
+	if err := h.config.Evictor.PreviewRule(r.Context(), scan.Policies, &rule, now, addFile); err != nil {
+		return nil, err
 	}
 	for reference, err := range registry.PreviewRetention(r.Context(), h.config.Volume,
 		h.config.Mirror.ListPolicies(), &rule, now) {

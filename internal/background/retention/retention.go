@@ -38,7 +38,7 @@ type Scan struct {
 func (s *Scan) FindExpired(ctx context.Context, start, end core.Path) iter.Seq2[[]core.File, error] {
 	s.nextExpiry = s.Rule.ComputeExpiry(core.RetentionItem{LastWrite: s.Now})
 	return func(yield func([]core.File, error) bool) {
-		for next := start; !s.Rule.IsUntaggedOnly; {
+		for next := start; s.Rule.MaxAge > 0 && !s.Rule.IsUntaggedOnly; {
 			page, err := s.Namespace.ListAged(ctx, s.Rule, s.Now, next, end)
 			s.nextExpiry = min(s.nextExpiry, page.NextExpiry)
 			files := slices.DeleteFunc(page.Files, s.isExempt)

@@ -68,7 +68,7 @@ func (t *task) applyDueRules(ctx context.Context) error {
 	}
 	var failures []error // a rule that fails must not delay the others
 	for index, rule := range t.rules {
-		if !rule.IsRuleActive(t.leader.Router().Endpoint().Versions().GetActive()) {
+		if rule.MaxAge == 0 || !rule.IsRuleActive(t.leader.Router().Endpoint().Versions().GetActive()) {
 			continue
 		}
 		now, err := t.leader.ReadQuorumTime(ctx)

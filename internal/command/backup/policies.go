@@ -113,7 +113,7 @@ func (k policyKind) formatCommandHint(p policy) string {
 		return " (" + p.formatQuery() + ")"
 	}
 	words := append(rule.ListOptions(), formatPrefixArguments(rule.Prefix), rule.MaxAge)
-	return "; to set it, run: dedupvol retention set " + strings.Join(words, " ")
+	return "; to set it, run: dedupvol retention set " + strings.TrimSpace(strings.Join(words, " "))
 }
 
 // formatPrefixArguments quotes prefix for a shell, as the first argument after the flags of a policy's command.

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,12 +18,17 @@ import (
 )
 
 func newRetentionCommand() *cli.Command {
-	return &cli.Command{Name: "retention", Usage: "expire files by prefix and age", Commands: []*cli.Command{
+	return &cli.Command{Name: "retention", Usage: "expire files by prefix, age and size", Commands: []*cli.Command{
 		{
-			Name: "set", Usage: "delete the files under a prefix once they reach an age such as 12h or 30d",
-			ArgsUsage:   "PREFIX AGE",
+			Name: "set", Usage: "delete the files under a prefix once they reach an age such as 12h or 30d, or exceed a size",
+			ArgsUsage:   "PREFIX [AGE]",
 			Description: "Only the rule with the longest matching prefix applies to a path.",
 			Flags: []cli.Flag{
+				&cli.StringFlag{Name: "max-size", Usage: "evict the least recently used files beyond `SIZE`, such as 500GiB"},
+				&cli.StringFlag{
+					Name: "keep-reported", DefaultText: "3h",
+					Usage: "keep a blob for `AGE` after the gRPC cache has stored it or reported it present",
+				},
 				&cli.BoolFlag{Name: "since-read", Usage: "measure the age from the last read or write"},
 				&cli.IntFlag{
 					Name: "keep-last", Config: cli.IntegerConfig{Base: 10},
@@ -35,7 +42,7 @@ func newRetentionCommand() *cli.Command {
 			},
 			Before: requirePolicyPrefix, Action: setRetentionRule,
 		},
-		newListingCommand("list the rules", "/v1/retention", printRules),
+		newListingCommand("list the rules", "/v1/retention?usage=true", printRules),
 		{
 			Name: "pause", Usage: "stop all rules that cover any path under a prefix", ArgsUsage: "PREFIX",
 			Flags: []cli.Flag{newAllPathsFlag(), newJSONFlag()}, Before: requirePolicyPrefix, Action: setRulePause,
@@ -55,8 +62,11 @@ func newRetentionCommand() *cli.Command {
 func printRules(w io.Writer, list *schema.RuleList) {
 	fmt.Fprintln(w, "PREFIX\tAGE\tOPTIONS\tSTATE")
 	for _, rule := range list.Rules {
-		fmt.Fprintf(w, "%q\t%s\t%s\t%s\n",
-			rule.Prefix, rule.MaxAge, strings.Join(rule.ListOptions(), " "), rule.FormatState())
+		state := rule.FormatState()
+		if rule.LogicalBytes != nil {
+			state += ", " + formatSize(*rule.LogicalBytes) + " used"
+		}
+		fmt.Fprintf(w, "%q\t%s\t%s\t%s\n", rule.Prefix, cmp.Or(rule.MaxAge, "-"), strings.Join(rule.ListOptions(), " "), state)
 	}
 }
 
@@ -101,14 +111,23 @@ func resumeRules(ctx context.Context, command *cli.Command) error {
 }
 
 func formatRuleQuery(rule schema.Rule) string {
-	return url.Values{
+	query := url.Values{
 		"prefix":     {rule.Prefix},
-		"max_age":    {rule.MaxAge},
 		"since_read": {strconv.FormatBool(rule.SinceRead)},
 		"keep_last":  {strconv.Itoa(rule.KeepLast)},
 		"untagged":   {strconv.FormatBool(rule.Untagged)},
 		"files_only": {strconv.FormatBool(rule.FilesOnly)},
-	}.Encode()
+	}
+	if rule.MaxAge != "" {
+		query.Set("max_age", rule.MaxAge)
+	}
+	if rule.MaxBytes != 0 {
+		query.Set("max_bytes", strconv.FormatInt(rule.MaxBytes, 10))
+	}
+	if rule.KeepReported != "" {
+		query.Set("keep_reported", rule.KeepReported)
+	}
+	return query.Encode()
 }
 
 // warnOfInactiveRule tells the operator who has set the rule of prefix if that deletes nothing yet.
@@ -123,8 +142,32 @@ func warnOfInactiveRule(ctx context.Context, command *cli.Command, prefix string
 	}
 }
 
+// parseMaxSize returns zero without --max-size. It refuses empty values, as from an unset shell variable.
+func parseMaxSize(command *cli.Command) (int64, error) {
+	switch {
+	case command.Args().Get(1) == "" && command.NArg() > 1:
+		return 0, fmt.Errorf("AGE is empty; see %s --help", command.FullName())
+	case command.IsSet("keep-reported") && command.String("keep-reported") == "":
+		return 0, errors.New("--keep-reported is empty")
+	case command.IsSet("max-size"):
+		size, err := parseSize("--max-size", command.String("max-size"))
+		if err == nil && size == 0 {
+			err = fmt.Errorf("--max-size %q is less than 1 byte", command.String("max-size"))
+		}
+		return size, err
+	case command.NArg() < 2:
+		return 0, fmt.Errorf("a rule needs an AGE or --max-size; see %s --help", command.FullName())
+	}
+	return 0, nil
+}
+
 func setRetentionRule(ctx context.Context, command *cli.Command) error {
+	maxBytes, err := parseMaxSize(command)
+	if err != nil {
+		return err
+	}
 	query := formatRuleQuery(schema.Rule{
+		MaxBytes: maxBytes, KeepReported: command.String("keep-reported"),
 		Prefix: command.Args().Get(0), MaxAge: command.Args().Get(1), SinceRead: command.Bool("since-read"),
 		KeepLast: command.Int("keep-last"), Untagged: command.Bool("untagged"), FilesOnly: command.Bool("files-only"),
 	})

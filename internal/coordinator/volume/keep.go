@@ -91,14 +91,8 @@ func newKeepOutcome(link *namespace.Presence, err, absence error) KeepOutcome {
 
 // isKeptLongEnough judges link by the clock of its shard. Under a rule that counts reads, the check is one.
 func isKeptLongEnough(link *namespace.Presence, clock *core.ShardClock, rule *core.Policy) bool {
-	if clock == nil {
-		return false
-	}
-	now := clock.ReadLatest()
-	if rule != nil && rule.IsSinceRead && now.Time().Sub(link.LastUse.Time()).Abs() >= rule.GetReadResolution() {
-		return false
-	}
-	return link.KeptUntil >= now.Add(rule.GetKeepReportedAge())
+	return rule.IsKeptLongEnough(link.KeptUntil, clock) &&
+		(rule == nil || !rule.NeedsReadRecord(&core.File{LastRead: link.LastUse, KeptUntil: link.KeptUntil, Clock: clock}))
 }
 
 // computeKeepAge adds a third to the age that rule states. The checks within that third write nothing.

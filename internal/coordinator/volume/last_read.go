@@ -10,6 +10,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
+// sharedUseAge is how long readers join a record in progress that only orders the files for eviction.
+const sharedUseAge = 100 * time.Millisecond
+
 type keepLastReadKey struct{}
 
 // KeepLastRead returns a context under which RecordRead does nothing.
@@ -31,10 +34,7 @@ func (v *Volume) RecordRead(ctx context.Context, file core.File) error {
 // needsReadRecord reports whether the rule of file counts reads, and its last use is older than their resolution.
 func (v *Volume) needsReadRecord(ctx context.Context, file *core.File) bool {
 	rule := v.config.ListPolicies().FindRetention(file.Path)
-	if rule == nil || !rule.IsSinceRead || ctx.Value(keepLastReadKey{}) != nil {
-		return false
-	}
-	return file.MeasureAge(file.GetLastUse()) >= rule.GetReadResolution()
+	return rule != nil && ctx.Value(keepLastReadKey{}) == nil && rule.NeedsReadRecord(file)
 }
 
 // readRecord is a command that records a read. err is set before done is closed.
@@ -82,8 +82,8 @@ func (v *Volume) sendReads(ctx context.Context, paths []core.Path) []error {
 	var ownPaths []core.Path
 	var ownRecords []*readRecord
 	for index, path := range paths {
-		var resolution time.Duration
-		if rule := policies.FindRetention(path); rule != nil {
+		resolution := sharedUseAge
+		if rule := policies.FindRetention(path); rule != nil && rule.IsSinceRead {
 			resolution = rule.GetReadResolution()
 		}
 		if records[index], isOwn[index] = v.readRecords.joinRecord(path, resolution); isOwn[index] {

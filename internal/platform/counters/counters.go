@@ -30,6 +30,13 @@ var (
 // TreeBlocks counts the compressed blocks of directory trees by their origin: "built" or "shared".
 var TreeBlocks = newCounter("tree_blocks", "Blocks of directory trees that readers have requested.", "origin")
 
+// The counters of the eviction by size.
+var (
+	EvictedFiles = newCounter("evicted_files", "Files that the node has evicted by size.").WithLabelValues()
+	EvictedBytes = newCounter("evicted_bytes", "Logical bytes that the node has evicted by size.").WithLabelValues()
+	EvictionRows = newCounter("eviction_rows", "Links that the node has read to find the least recently used.").WithLabelValues()
+)
+
 // The counters of a file system that WrapFS has returned.
 var (
 	diskSyncs = newCounter("disk_syncs", "Calls of fsync and fdatasync.", "cause")

@@ -114,7 +114,7 @@ func (u *policyUpdate) mergeInto(policy core.Policy, now core.Timestamp) core.Po
 	if u.Parts&RetentionPart != 0 {
 		policy.ReadsRecordedSince = computeReadsRecordedSince(&policy, values, now)
 		policy.MaxAge = values.MaxAge
-		policy.KeepReportedAge = values.KeepReportedAge
+		policy.MaxBytes, policy.KeepReportedAge = values.MaxBytes, values.KeepReportedAge
 		policy.IsSinceRead = values.IsSinceRead
 		policy.KeepLastCount = values.KeepLastCount
 		policy.IsUntaggedOnly, policy.CoversImages = values.IsUntaggedOnly, values.CoversImages

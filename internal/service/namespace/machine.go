@@ -76,6 +76,9 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 	presenceQuery.Handle(machine, servePresence)
 	keepCommand.Handle(machine, applyKeep)
 	keepCommand.AllowSingleVoter(machine)
+	queues := &useQueues{usage: usage, byRange: map[keyRange]*useQueue{}}
+	histogramQuery.Handle(machine, queues.serveHistogram)
+	unusedQuery.Handle(machine, queues.serveUnused)
 	purgeCommand.Handle(machine, linkWriter{usage}.applyPurge)
 	purgeCommand.WaitForOutbox(machine)
 	findTrashedQuery.Handle(machine, serveFindTrashed)

@@ -40,6 +40,8 @@ type scenario struct {
 	// trashAge is zero in the seeds without policies.
 	trashAge     time.Duration
 	hasRetention bool
+	// hasCache adds the client of cache.go.
+	hasCache bool
 	// hasForcedRecovery means that a round destroys a quorum.
 	hasForcedRecovery bool
 	// contents are those that the clients save. allContents also has those of stalled saves.
@@ -70,6 +72,7 @@ func drawScenario() *scenario {
 		clockJump := fault{"clock jump under a retention rule", onVictim(shiftClock)}
 		s.faults = append(s.faults, slices.Repeat([]fault{clockJump}, len(s.faults))...) // half of all
 	}
+	s.hasCache = drawBool(0.2)
 	if drawBool(0.15) { // A large cluster costs several times the CPU.
 		s.initialHostCount = choose(8, 8, 8, 9, 7+rand.IntN(8))
 		s.faults = append(s.faults, fault{"kill or power cut during an encoding", disturbEncoding}, pullStorm)

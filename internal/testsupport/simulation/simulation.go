@@ -158,7 +158,7 @@ func (s *simulation) runRound(disturb disturbance) {
 		s.overloadEnd = time.Now().Add(s.roundDuration)
 	}
 	s.logger.Info("round starts", "victim", s.victim.name)
-	retained := s.startRetentionClient()
+	retained, cache := s.startRetentionClient(), s.startCacheClient()
 	if s.hasStripes && drawBool(0.5) {
 		s.stripeClientPaths(retained)
 	}
@@ -172,6 +172,7 @@ func (s *simulation) runRound(disturb disturbance) {
 	activities.Go(func() { s.runPolicyClient(ctx) })
 	activities.Go(func() { s.runTreeClients(ctx) })
 	activities.Go(func() { retained.runRequests(ctx) })
+	activities.Go(func() { cache.runRequests(ctx) })
 	activities.Go(func() { s.runStripeClient(ctx, retained) })
 	activities.Go(func() { s.monitorInvariants(ctx) })
 	activities.Go(func() { s.finalizeDuringRound(ctx) })
@@ -186,6 +187,7 @@ func (s *simulation) runRound(disturb disturbance) {
 	s.checkAllTrees()
 	retained.checkDeletes()
 	retained.checkDeletes()
+	cache.runAfterFaults()
 	if s.mayHaveLostData {
 		s.growingPaths = nil
 		s.checkRecoveredTrees()

@@ -63,6 +63,12 @@ func (r Rule) GetActivatingCommand() string {
 
 // ListOptions returns the flags of "retention set" that give r.
 func (r Rule) ListOptions() (options []string) {
+	if r.MaxBytes > 0 {
+		options = append(options, "--max-size", formatExactSize(r.MaxBytes))
+	}
+	if r.KeepReported != "" {
+		options = append(options, "--keep-reported", r.KeepReported)
+	}
 	if r.SinceRead {
 		options = append(options, "--since-read")
 	}
@@ -76,6 +82,15 @@ func (r Rule) ListOptions() (options []string) {
 		options = append(options, "--files-only")
 	}
 	return options
+}
+
+// formatExactSize returns byteCount in the largest binary unit that divides it.
+func formatExactSize(byteCount int64) string {
+	units := []string{"B", "KiB", "MiB", "GiB", "TiB", "PiB"}
+	for byteCount%1024 == 0 && len(units) > 1 {
+		byteCount, units = byteCount/1024, units[1:]
+	}
+	return strconv.FormatInt(byteCount, 10) + units[0]
 }
 
 // Protection describes a protected prefix. TrashAge is a duration such as "12h" or "30d".

@@ -164,14 +164,18 @@ type TokenList struct {
 	Tokens []Token `json:"tokens"`
 }
 
-// Rule is a retention rule. MaxAge is a duration such as "12h" or "30d".
+// Rule is a retention rule. MaxAge and KeepReported are durations such as "12h" or "30d". A rule has MaxAge, MaxBytes or both.
 type Rule struct {
-	Prefix    string `json:"prefix"`
-	MaxAge    string `json:"max_age"`
-	SinceRead bool   `json:"since_read,omitempty"`
-	KeepLast  int    `json:"keep_last,omitempty"`
-	Untagged  bool   `json:"untagged,omitempty"`
-	FilesOnly bool   `json:"files_only,omitempty"`
+	Prefix       string `json:"prefix"`
+	MaxAge       string `json:"max_age,omitempty"`
+	MaxBytes     int64  `json:"max_bytes,omitempty"`
+	KeepReported string `json:"keep_reported,omitempty"`
+	SinceRead    bool   `json:"since_read,omitempty"`
+	KeepLast     int    `json:"keep_last,omitempty"`
+	Untagged     bool   `json:"untagged,omitempty"`
+	FilesOnly    bool   `json:"files_only,omitempty"`
+	// LogicalBytes is the size of the files that count for MaxBytes, if it was requested and all their shards have answered.
+	LogicalBytes *int64 `json:"logical_bytes,omitempty"`
 	// Paused means that the rule deletes nothing until it is resumed.
 	Paused bool `json:"paused,omitempty"`
 	// AwaitsUpgrade means that upgraded nodes do not apply the rule until the upgrade is finalized.

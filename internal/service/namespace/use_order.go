@@ -1,0 +1,79 @@
+package namespace
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+//go:generate go tool msgp -file use_order.go -o use_order_gen.go -io=false -tests=false -unexported
+//msgp:vartuple UsePoint
+
+// UseRank orders files by their last use. Its low bits are a hash of the path, which separates the files of one command.
+type UseRank int64
+
+const rankHashBits = 20
+
+// ComputeUseRank returns the rank of file, which only rises while its path exists.
+func ComputeUseRank(file *core.File) UseRank {
+	hash := xxh3.HashString(string(file.Path.TrimStripe())) >> (64 - rankHashBits)
+	return computeLowestRank(file.GetLastUse()) | UseRank(hash)
+}
+
+func computeLowestRank(lastUse core.Timestamp) UseRank {
+	return UseRank(min(max(lastUse, 1), math.MaxInt64>>rankHashBits-1)) << rankHashBits
+}
+
+// UsePoint stands for files whose ranks are at least Rank.
+type UsePoint struct {
+	Rank  UseRank
+	Bytes int64
+}
+
+// UseHistogram divides the logical bytes of a set of files by rank. It may date bytes too early, and never too late.
+type UseHistogram []UsePoint
+
+// SumBytes returns the size of all files.
+func (h UseHistogram) SumBytes() (total int64) {
+	for _, point := range h {
+		total += point.Bytes
+	}
+	return total
+}
+
+func (h UseHistogram) sortPoints() {
+	slices.SortFunc(h, func(a, b UsePoint) int { return cmp.Compare(a.Rank, b.Rank) })
+}
+
+// Compact sorts h in place, and joins neighbors until at most maxPointCount + 1 are left. One point takes all that
+// follow the first excessBytes.
+func (h UseHistogram) Compact(excessBytes int64, maxPointCount int) UseHistogram {
+	h.sortPoints()
+	headLength := 0
+	for ; headLength < len(h) && excessBytes > 0; headLength++ {
+		excessBytes -= h[headLength].Bytes
+	}
+	compacted := h[:0]
+	for group := range slices.Chunk(h[:headLength], max(1, (headLength+maxPointCount-1)/maxPointCount)) {
+		compacted = append(compacted, UsePoint{Rank: group[0].Rank, Bytes: group.SumBytes()})
+	}
+	if tail := h[headLength:]; len(tail) > 0 {
+		compacted = append(compacted, UsePoint{Rank: tail[0].Rank, Bytes: tail.SumBytes()})
+	}
+	return compacted
+}
+
+// FindCutoff returns the highest rank of a point from which on the files exceed maxBytes, or zero. It sorts h.
+func (h UseHistogram) FindCutoff(maxBytes int64) UseRank {
+	h.sortPoints()
+	for _, point := range slices.Backward(h) {
+		if maxBytes -= point.Bytes; maxBytes < 0 {
+			return point.Rank
+		}
+	}
+	return 0
+}
