@@ -21,6 +21,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/registry"
 	"github.com/wutong-build/dedupvol/internal/api/s3"
 	"github.com/wutong-build/dedupvol/internal/api/statuspage"
+	"github.com/wutong-build/dedupvol/internal/api/taskcache"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/counters"
@@ -70,6 +71,8 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 	gate := access.NewGate(local.Volume, local.Mirror).WithTrees(local.Trees)
 	return gateway.New(gateway.Config{
 		Native:      native.NewHandler(gate),
+		Nx:          taskcache.NewNxHandler(gate),
+		Turbo:       taskcache.NewTurboHandler(gate),
 		OCI:         images,
 		REAPI:       reapi.NewHandler(gate),
 		S3:          s3.NewHandler(s3Config),

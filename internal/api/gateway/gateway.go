@@ -16,6 +16,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/reapi"
+	"github.com/wutong-build/dedupvol/internal/api/taskcache"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
@@ -29,6 +30,7 @@ const busyRequestCount = 128
 // Config holds the front ends, of which any may be nil, and the node's probes.
 type Config struct {
 	Native     http.Handler // /v1/files, /v1/batch, /v1/trees and /v1/tree-lease
+	Nx, Turbo  http.Handler // /v1/nx and /v1/turbo
 	Admin      http.Handler // the rest of /v1/
 	OCI        http.Handler // /v2/
 	StatusPage http.Handler // /-/ui
@@ -137,6 +139,10 @@ func (g *gateway) selectFrontEnd(r *http.Request) (name string, handler http.Han
 	case isUnder(path, wire.FilesRoute), isUnder(path, wire.BatchRoute), isUnder(path, wire.TreesRoute),
 		isUnder(path, wire.LeaseRoute):
 		return "native", g.Native
+	case isUnder(path, taskcache.NxRoute):
+		return "nx", g.Nx
+	case isUnder(path, taskcache.TurboRoute):
+		return "turbo", g.Turbo
 	case isUnder(path, "/v1"):
 		return "admin", g.Admin
 	case isUnder(path, "/v2"):
@@ -155,11 +161,11 @@ func isUnder(path, route string) bool {
 }
 
 func (g *gateway) observeTraffic(frontEnd string, record *recorder, duration time.Duration) {
-	if g.Traffic != nil && (frontEnd == "native" || frontEnd == "s3" || frontEnd == "oci" || frontEnd == "reapi") {
+	if g.Traffic != nil && frontEnd != "admin" && frontEnd != "ui" && frontEnd != "probe" {
 		method, path := record.request.Method, record.request.URL.Path
 		request := traffic.Request{
 			IsRead: method == http.MethodGet || method == http.MethodHead || path == wire.PackedReadRoute ||
-				path == wire.TreeReadRoute || record.call.IsRead,
+				path == wire.TreeReadRoute || record.call.IsRead || frontEnd == "turbo" && method == http.MethodPost,
 			IsError:   record.status >= http.StatusInternalServerError || record.status == http.StatusTooManyRequests,
 			ByteCount: record.body.byteCount.Load() + record.sentBytes, Latency: duration,
 		}
