@@ -66,6 +66,7 @@ func (n *Node) measureUsage() control.Usage {
 		BinaryVersion:          core.GetVersion(),
 		SecretIDs:              secretIDs,
 		EncodingBacklogSeconds: backlogSeconds,
+		OversizedRuleCount:     n.Evictor.CountOversizedRules(),
 		RepairDeferredCount:    repairs.DeferredCount.Load(),
 		HasConfinedContent: n.Endpoint.Versions().IsActive(core.Version5) &&
 			(n.Repairer.HasConfinedCodes() || n.Maintenance.AwaitsZoneSpace()),

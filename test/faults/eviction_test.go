@@ -6,15 +6,19 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	remote "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
+	"github.com/wutong-build/dedupvol/internal/testsupport/reapitest"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
 
@@ -82,7 +86,17 @@ func TestEvictionUnderLoadAndFaultsTakesOnlyUnusedFiles(t *testing.T) {
 	}})
 	load := &cacheLoad{endpoints: cluster.ListEndpoints(), busyPaths: []string{"cache/0", "cache/7", "cache/f"}}
 	exemptPaths := []string{"cache", "cache/3-nested/file", "cache/9-immutable/file", "cache0"}
-	survivors := append(exemptPaths, load.busyPaths...)
+	// No request uses the reported blob again, so it stays beyond the size.
+	blob := reapitest.ComputeDigest([]byte("reported"))
+	require.NoError(t, cluster.Nodes[0].PutFile(t.Context(), "cache/cas/"+blob.GetHash(), []byte("reported")))
+	cache, err := reapitest.NewClient(cluster.Nodes[0].URL, cluster.Nodes[0].Token, "cache")
+	require.NoError(t, err)
+	defer cache.Close()
+	request := &remote.FindMissingBlobsRequest{InstanceName: "cache", BlobDigests: []*remote.Digest{blob}}
+	missing, err := cache.FindMissingBlobs(t.Context(), request)
+	require.NoError(t, err)
+	require.Empty(t, missing.GetMissingBlobDigests())
+	survivors := slices.Concat(exemptPaths, load.busyPaths)
 	for _, path := range survivors {
 		require.NoError(t, cluster.Nodes[0].PutFile(t.Context(), path, generateCachedFile(path)))
 	}
@@ -117,14 +131,18 @@ func TestEvictionUnderLoadAndFaultsTakesOnlyUnusedFiles(t *testing.T) {
 	require.NoError(t, <-result)
 
 	var paths []string
+	expectedCount := cacheCapacity + len(exemptPaths) + 1
 	testcluster.WaitUntil(t, func() (err error) {
 		paths, err = cluster.Nodes[0].ListPaths(t.Context(), "cache")
-		return errors.Join(err, testcluster.Checkf(len(paths) <= cacheCapacity+len(exemptPaths), "%d files remain", len(paths)))
+		return errors.Join(err, testcluster.Checkf(len(paths) <= expectedCount, "%d files remain", len(paths)))
 	})
-	require.Len(t, paths, cacheCapacity+len(exemptPaths), "more files were evicted than the size requires")
+	require.Len(t, paths, expectedCount, "more files were evicted than the size requires")
 	require.Subset(t, paths, survivors)
 	for _, path := range paths {
-		require.NoError(t, cluster.Nodes[1].VerifyFile(t.Context(), path, generateCachedFile(path)))
+		if !strings.HasPrefix(path, "cache/cas/") {
+			require.NoError(t, cluster.Nodes[1].VerifyFile(t.Context(), path, generateCachedFile(path)))
+		}
 	}
+	require.NoError(t, cluster.Nodes[1].VerifyFile(t.Context(), "cache/cas/"+blob.GetHash(), []byte("reported")))
 	cluster.WaitForConvergence()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 func TestSizeRuleIsPreviewedListedAndApplied(t *testing.T) {
@@ -52,5 +53,21 @@ func TestInvalidSizeRulesAreRefused(t *testing.T) {
 			require.Contains(t, f.requireCode(http.StatusBadRequest, "PUT /v1/retention?prefix=a&"+query), message, query)
 		}
 		require.Empty(t, fetchJSON[schema.RuleList](f, "GET /v1/retention").Rules)
+	})
+}
+
+func TestStatusShowsARuleThatKeptFilesHoldAboveItsSize(t *testing.T) {
+	runWithCluster(t, 2, func(t *testing.T, f *fixture) {
+		f.saveFile("ci/blob", "123")
+		require.NoError(t, f.Nodes[0].Volume.KeepAll(t.Context(), []core.Path{"ci/blob"})[0].Err)
+		f.requireCode(http.StatusNoContent, "PUT /v1/retention?prefix=ci/&max_bytes=2")
+		time.Sleep(50 * time.Second)
+		require.NotContains(t, f.requireCode(http.StatusOK, "GET /v1/status"), "oversized_rule")
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 1, fetchJSON[schema.Status](f, "GET /v1/status").OversizedRuleCount)
+		require.Contains(t, f.requireCode(http.StatusOK, "GET /v1/status"), "1 rule OVER --max-size")
+		f.requireCode(http.StatusNoContent, "PUT /v1/retention?prefix=ci/&max_bytes=3")
+		time.Sleep(20 * time.Second)
+		require.NotContains(t, f.requireCode(http.StatusOK, "GET /v1/status"), "oversized_rule")
 	})
 }

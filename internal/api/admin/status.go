@@ -217,6 +217,7 @@ func (b *statusBuilder) addReport(report *control.Report, shards *routing.Map) {
 	b.ReclaimableBytes += usage.ReclaimableBytes
 	b.RepairQueuedCount += usage.RepairQueuedCount
 	b.RepairDeferredCount += usage.RepairDeferredCount
+	b.OversizedRuleCount += usage.OversizedRuleCount
 	b.RepairCopiedBytes += usage.RepairCopiedBytes
 	b.ReclamationSuspended = b.ReclamationSuspended || report.IsReclaimSuspended
 	for _, replica := range report.Replicas {

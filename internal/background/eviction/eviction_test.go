@@ -23,13 +23,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+	"github.com/wutong-build/dedupvol/internal/testsupport/treetest"
 )
 
 // settleTime covers a change of the policies, and the rounds that follow it.
 const settleTime = 20 * time.Second
 
 type fixture struct {
-	*testing.T
+	testing.TB
 	*node.Node
 	cluster *nodetest.Cluster
 }
@@ -104,7 +105,7 @@ func generatePaths(prefix string, count int) []core.Path {
 	})
 }
 
-func readCounter(t *testing.T, counter prometheus.Counter) int {
+func readCounter(t testing.TB, counter prometheus.Counter) int {
 	var metric dto.Metric
 	require.NoError(t, counter.Write(&metric))
 	return int(metric.GetCounter().GetValue())
@@ -124,10 +125,10 @@ func TestLeastRecentlyUsedFilesAreEvictedAcrossShardsAndStripes(t *testing.T) {
 			f.readFile(path)
 		}
 		f.saveInOrder(paths[10:15]...)
-		relayCount := readCounter(f.T, counters.PeerRequests.WithLabelValues("retention.evict"))
+		relayCount := readCounter(f, counters.PeerRequests.WithLabelValues("retention.evict"))
 		remaining := f.applyRule(core.Policy{Prefix: "cache/", MaxBytes: 409})
 		require.ElementsMatch(f, slices.Concat([]core.Path{"cache", "cache0"}, paths[:15], paths[95:]), remaining)
-		require.Greater(f, readCounter(f.T, counters.PeerRequests.WithLabelValues("retention.evict")), relayCount)
+		require.Greater(f, readCounter(f, counters.PeerRequests.WithLabelValues("retention.evict")), relayCount)
 	})
 }
 
@@ -187,6 +188,22 @@ func TestKeptFileOutlivesTheSizeAndDisplacesNoLaterFile(t *testing.T) {
 		require.Equal(f, []core.Path{"a", "c", "d"}, f.listPaths(""))
 		time.Sleep(20*time.Second + settleTime)
 		require.Equal(f, []core.Path{"c", "d"}, f.listPaths(""))
+	})
+}
+
+func TestTreeCountsWithItsFilesAndGoesWhole(t *testing.T) {
+	runWithCluster(t, 0, func(f fixture) {
+		f.setPolicy(control.RetentionPart, core.Policy{MaxBytes: 1 << 20})
+		for _, path := range []core.Path{"read", "unread"} {
+			_, err := treetest.SaveFiles(f.Context(), f.Trees, path, map[string]string{"a": strings.Repeat("x", 1000), "c": "y"})
+			require.NoError(f, err)
+			time.Sleep(time.Second)
+		}
+		f.saveInOrder("file")
+		version, err := f.Trees.OpenTree(f.Context(), treetest.Owner, "read")
+		require.NoError(f, err)
+		require.NoError(f, version.Close(f.Context()))
+		require.Equal(f, []core.Path{"file", "read"}, f.applyRule(core.Policy{MaxBytes: 2000}))
 	})
 }
 
@@ -271,12 +288,12 @@ func TestWorkOfAnEvictionFollowsTheEvictedFiles(t *testing.T) {
 		const fileCount, batchLength, batchCount = 20_000, 500, 20
 		paths := generatePaths("", fileCount+batchLength*batchCount)
 		f.setPolicy(control.RetentionPart, core.Policy{MaxBytes: fileCount})
-		initialCount := readCounter(f.T, counters.EvictionRows)
+		initialCount := readCounter(f, counters.EvictionRows)
 		for batch := range slices.Chunk(paths[:fileCount], batchLength) {
 			f.saveBatch(batch)
 		}
 		time.Sleep(settleTime)
-		require.Equal(f, initialCount, readCounter(f.T, counters.EvictionRows), "a prefix within its size was read")
+		require.Equal(f, initialCount, readCounter(f, counters.EvictionRows), "a prefix within its size was read")
 		for batch := range slices.Chunk(paths[fileCount:], batchLength) {
 			f.saveBatch(batch)
 			time.Sleep(6 * time.Second)
@@ -284,6 +301,6 @@ func TestWorkOfAnEvictionFollowsTheEvictedFiles(t *testing.T) {
 		time.Sleep(settleTime)
 		require.Equal(f, slices.Sorted(slices.Values(paths[batchLength*batchCount:])), f.listPaths(""))
 		// A scan in each round would read 400,000.
-		require.Less(f, readCounter(f.T, counters.EvictionRows)-initialCount, 9*batchLength*batchCount)
+		require.Less(f, readCounter(f, counters.EvictionRows)-initialCount, 9*batchLength*batchCount)
 	})
 }

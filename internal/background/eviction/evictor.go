@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -20,6 +21,8 @@ const (
 	// A round follows checkInterval after the last, or busyInterval if that has evicted a file.
 	checkInterval = 5 * time.Second
 	busyInterval  = 500 * time.Millisecond
+	// A rule is oversized once its files have exceeded MaxBytes by over a headroomDivisor-th for oversizeDelay.
+	oversizeDelay = time.Minute
 )
 
 // Evictor is a node's part in the eviction of all prefixes.
@@ -29,6 +32,33 @@ type Evictor struct {
 	mirror    *control.Mirror
 	files     *volume.Volume
 	quotas    *quota.Guard
+
+	oversizedCount atomic.Int64
+}
+
+// CountOversizedRules returns the number of rules that the node applies, and whose files stay well above their size.
+func (e *Evictor) CountOversizedRules() int64 { return e.oversizedCount.Load() }
+
+// task is the state of RunRounds.
+type task struct {
+	*Evictor
+	leader *multiraft.Leader
+	// oversizeStarts has, by prefix, the first of the consecutive rounds in which a rule was well above its size.
+	oversizeStarts map[core.Path]time.Time
+	// reportedCount is the task's share of oversizedCount.
+	reportedCount int64
+}
+
+// reportOversized replaces oversizeStarts.
+func (t *task) reportOversized(prefixes []core.Path) {
+	starts, count := map[core.Path]time.Time{}, int64(0)
+	for _, prefix := range prefixes {
+		if starts[prefix] = cmp.Or(t.oversizeStarts[prefix], time.Now()); time.Since(starts[prefix]) >= oversizeDelay {
+			count++
+		}
+	}
+	t.oversizedCount.Add(count - t.reportedCount)
+	t.oversizeStarts, t.reportedCount = starts, count
 }
 
 // New returns an Evictor that serves its peers.
@@ -43,8 +73,10 @@ func (e *Evictor) RunRounds(ctx context.Context, leader *multiraft.Leader) {
 	if leader.GetStatus().Descriptor.Kind != shard.Namespace {
 		return
 	}
+	t := &task{Evictor: e, leader: leader}
+	defer t.reportOversized(nil)
 	for delay := core.ComputeTickDelay(checkInterval); core.Sleep(ctx, delay); {
-		hasEvicted, err := e.runRound(ctx, leader)
+		hasEvicted, err := t.runRound(ctx)
 		leader.LogFailure(ctx, "evict files", err)
 		if delay = core.ComputeTickDelay(checkInterval); hasEvicted {
 			delay = busyInterval
@@ -52,9 +84,10 @@ func (e *Evictor) RunRounds(ctx context.Context, leader *multiraft.Leader) {
 	}
 }
 
-func (e *Evictor) runRound(ctx context.Context, leader *multiraft.Leader) (hasEvicted bool, _ error) {
-	policies, version := e.mirror.GetVersionedPolicies()
-	descriptor, active := leader.GetStatus().Descriptor, e.router.Endpoint().Versions().GetActive()
+func (t *task) runRound(ctx context.Context) (hasEvicted bool, _ error) {
+	policies, version := t.mirror.GetVersionedPolicies()
+	descriptor, active := t.leader.GetStatus().Descriptor, t.router.Endpoint().Versions().GetActive()
+	var oversized []core.Path
 	var failures []error // a limit that fails must not delay the others
 	for index := range policies {
 		rule := &policies[index]
@@ -63,42 +96,54 @@ func (e *Evictor) runRound(ctx context.Context, leader *multiraft.Leader) (hasEv
 		}
 		for _, next := range listLimits(policies, rule) {
 			// A quota can be much larger than the rule, so it is measured only once it is nearly full.
-			if next.quota == nil || e.quotas.EstimateBytes(next.quota.Prefix) > next.maxBytes-next.maxBytes/headroomDivisor {
-				evicted, err := e.enforceLimit(ctx, leader, &next, version)
-				hasEvicted, failures = hasEvicted || evicted.FileCount > 0, append(failures, err)
+			headroom := next.maxBytes / headroomDivisor
+			if next.quota != nil && t.quotas.EstimateBytes(next.quota.Prefix) <= next.maxBytes-headroom {
+				continue
+			}
+			evicted, excessBytes, err := t.enforceLimit(ctx, &next, version)
+			hasEvicted, failures = hasEvicted || evicted.FileCount > 0, append(failures, err)
+			if next.quota == nil && excessBytes-evicted.Bytes > headroom {
+				oversized = append(oversized, rule.Prefix)
 			}
 		}
 	}
+	t.reportOversized(oversized)
 	return hasEvicted, errors.Join(failures...)
 }
 
-func (e *Evictor) enforceLimit(
-	ctx context.Context, leader *multiraft.Leader, enforced *limit, version core.PolicyVersion,
-) (evicted relayResponse, _ error) {
-	targetBytes, excessBytes, measureErr := e.measureExcess(ctx, enforced, pollPhase)
+// enforceLimit also returns the bytes that it has found beyond the limit.
+func (t *task) enforceLimit(
+	ctx context.Context, enforced *limit, version core.PolicyVersion,
+) (evicted relayResponse, excessBytes int64, _ error) {
+	targetBytes, excessBytes, measureErr := t.measureExcess(ctx, enforced, pollPhase)
 	if excessBytes > 0 && enforced.quota != nil { // Its target depends on the measurement.
-		targetBytes, excessBytes, measureErr = e.measureExcess(ctx, enforced, measurePhase)
+		targetBytes, excessBytes, measureErr = t.measureExcess(ctx, enforced, measurePhase)
 	}
 	if excessBytes <= 0 {
-		return evicted, measureErr
+		return evicted, excessBytes, measureErr
 	}
-	ranked, rankErr := e.runPhase(ctx, relayRequest{Phase: rankPhase, Ranges: enforced.ranges, ExcessBytes: excessBytes})
-	cutoff := ranked.Histogram.FindCutoff(targetBytes)
+	ranked, rankErr := t.runPhase(ctx, relayRequest{Phase: rankPhase, Ranges: enforced.ranges, ExcessBytes: excessBytes})
+	evicted, err := t.evictFiles(ctx, enforced.ranges, ranked.Histogram.FindCutoff(targetBytes), version)
+	return evicted, excessBytes, cmp.Or(err, rankErr)
+}
+
+// evictFiles first confirms version with the control shard, so that a node with a stale mirror cannot apply a rule that
+// was changed.
+func (t *task) evictFiles(
+	ctx context.Context, ranges []shard.KeyRange, cutoff namespace.UseRank, version core.PolicyVersion,
+) (evicted relayResponse, _ error) {
 	if cutoff == 0 {
-		return evicted, rankErr
+		return evicted, nil
 	}
 	// The time is zero while a forced recovery may have rolled back a shard or the policies.
-	now, err := leader.ReadQuorumTime(ctx)
+	now, err := t.leader.ReadQuorumTime(ctx)
 	if err == nil {
-		err = e.mirror.Refresh(ctx)
+		err = t.mirror.Refresh(ctx)
 	}
-	if _, confirmed := e.mirror.GetVersionedPolicies(); err != nil || now == 0 || confirmed != version {
+	if _, confirmed := t.mirror.GetVersionedPolicies(); err != nil || now == 0 || confirmed != version {
 		return evicted, err
 	}
-	evicted, err = e.runPhase(ctx, relayRequest{
-		Phase: evictPhase, Ranges: enforced.ranges, Cutoff: cutoff, Now: now, PolicyVersion: version,
-	})
-	return evicted, cmp.Or(err, rankErr)
+	return t.runPhase(ctx, relayRequest{Phase: evictPhase, Ranges: ranges, Cutoff: cutoff, Now: now, PolicyVersion: version})
 }
 
 // measureExcess returns the target of measured, and the bytes beyond it. After an error, it omits some shards.

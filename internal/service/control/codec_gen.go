@@ -753,8 +753,8 @@ func (z SuspensionVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o = msgp.AppendInt64(o, z.ContentBytes)
 	o = msgp.AppendInt64(o, z.BlobCount)
 	o = msgp.AppendInt64(o, z.PendingCount)
@@ -801,6 +801,7 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasConfinedContent)
 	o = msgp.AppendInt64(o, z.EncodingBacklogSeconds)
 	o = msgp.AppendInt64(o, z.RepairDeferredCount)
+	o = msgp.AppendInt64(o, z.OversizedRuleCount)
 	return
 }
 
@@ -1063,6 +1064,14 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OversizedRuleCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OversizedRuleCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1085,7 +1094,7 @@ func (z *Usage) Msgsize() (s int) {
 	for za0002 := range z.SecretIDs {
 		s += msgp.StringPrefixSize + len(z.SecretIDs[za0002])
 	}
-	s += z.Space.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
+	s += z.Space.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

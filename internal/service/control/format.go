@@ -240,6 +240,8 @@ type Usage struct {
 	EncodingBacklogSeconds int64
 	// RepairDeferredCount is repair.Progress.DeferredCount, which is zero before core.Version5.
 	RepairDeferredCount int64
+	// OversizedRuleCount is eviction.Evictor.CountOversizedRules, which is zero before core.Version5.
+	OversizedRuleCount int64
 }
 
 // ReplicaReport describes one shard replica.

@@ -37,6 +37,8 @@ type Status struct {
 	Problems         []Problem `json:"problems"`
 	Nodes            []Node    `json:"nodes"`
 	Shards           []Shard   `json:"shards"`
+	// OversizedRuleCount is the number of rules whose files have been over a tenth above their size for a minute.
+	OversizedRuleCount int64 `json:"oversized_rule_count,omitempty"`
 	// InactiveRules has the retention rules that are paused, or await the end of an upgrade. They are no Problem.
 	InactiveRules []Rule `json:"inactive_rules,omitempty"`
 	// Load is absent until an upgrade from version 4 is finalized.

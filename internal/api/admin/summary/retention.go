@@ -36,3 +36,15 @@ func listRetentionFigures(rules []schema.Rule) (figures []schema.Figure) {
 	}
 	return figures
 }
+
+// listEvictionFigures returns a figure only if some rules are above their size.
+func listEvictionFigures(oversizedCount int64) []schema.Figure {
+	if oversizedCount == 0 {
+		return nil
+	}
+	return []schema.Figure{{
+		Name: "oversized_rules", Label: "Eviction", IsWarning: true,
+		Value: english.Plural(int(oversizedCount), "rule", "") + " OVER --max-size",
+		Note:  "eviction lags, or builds still rely on the files; see `dedupvol retention ls`",
+	}}
+}

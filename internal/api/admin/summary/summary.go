@@ -18,7 +18,8 @@ import (
 
 // ListFigures returns the figures of status in display order. It ignores status.Summary.
 func ListFigures(status *schema.Status) []schema.Figure {
-	figures := slices.Concat(listSpaceFigures(status), listRetentionFigures(status.InactiveRules), listMaintenanceFigures(status.Nodes),
+	figures := slices.Concat(listSpaceFigures(status), listRetentionFigures(status.InactiveRules),
+		listEvictionFigures(status.OversizedRuleCount), listMaintenanceFigures(status.Nodes),
 		[]schema.Figure{describeTolerance(&status.Redundancy)}, listDomainFigures(&status.Redundancy))
 	return append(figures, describeScheme(&status.Redundancy),
 		schema.Figure{
