@@ -28,7 +28,7 @@ func (s *simulation) stopAwaitedHosts(context.Context) {
 	var stopped, announced []*instance
 	waitForRepair := func() {
 		s.waitUntil("no endangered content waits", func() error {
-			return s.callAnyNode(func(ctx context.Context, n *node.Node) error {
+			return s.shuffleOthers(stopped...)[0].callNode(func(ctx context.Context, n *node.Node) error {
 				return checkTolerances(ctx, n, fingerprints, stopped, announced)
 			})
 		})
