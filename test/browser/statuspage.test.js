@@ -296,11 +296,14 @@ testPage("usage shows the trash and exact percentages, as du does", async (page)
 });
 
 testPage("a view loads after an outage", async (page) => {
-  await page.route("**/v1/shared", (route) => route.fulfill({ status: 503, json: { message: "no quorum" } }), { times: 1 });
+  await page.route("**/v1/shared", (route) => route.fulfill({ status: 503, json: { message: "shard 7: no quorum" } }), { times: 1 });
   await signIn(page, rootToken, "#shared");
-  await waitForText(page, "no quorum");
+  await waitForText(page, "do not answer at the moment");
+  assert.ok(await page.getByRole("status").isVisible());
+  assert.doesNotMatch(await page.locator("body").innerText(), /shard 7/);
   await page.getByRole("link", { name: "All 120" }).waitFor({ timeout: 10_000 });
-  await page.getByText("no quorum").waitFor({ state: "detached" });
+  await page.getByRole("alert").waitFor({ state: "hidden" });
+  await page.getByRole("status").waitFor({ state: "hidden" });
 });
 
 testPage("a frozen server is not shown as healthy", async (page) => {
@@ -338,8 +341,10 @@ testPage("figures of unreachable nodes are unknown", async (page) => {
 });
 
 testPage("the death of the serving node leads to the others", async (page) => {
+  const status = await sendRequest("/v1/status");
   const endpoints = [{ url: ORIGIN }, { url: `http://127.0.0.1:${BASE_PORT + 2}` }, { url: `javascript:${SCRIPT}` }];
-  await page.route("**/v1/endpoints", (route) => route.fulfill({ json: { endpoints } }));
+  const nodes = endpoints.map((endpoint, index) => ({ ...status.nodes[index], ...endpoint, liveness: "alive" }));
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, healthy: true, nodes } }), { times: 1 });
   await signIn(page, rootToken, "#overview");
   await page.locator(".health").waitFor();
   killNode(1);
@@ -347,4 +352,27 @@ testPage("the death of the serving node leads to the others", async (page) => {
   assert.equal(await page.getByRole("alert").getByRole("link").getAttribute("href"), `${endpoints[1].url}/-/ui/#overview`);
   assert.ok(await page.locator(".health").isHidden());
   assert.doesNotMatch(await page.locator("body").innerText(), /TypeError/);
+});
+
+testPage("an outage keeps its advice, and offers only live nodes", async (page) => {
+  await signIn(page);
+  await page.locator(".health").waitFor();
+  killNode(2);
+  await waitForText(page, "check its process");
+  await page.route("**/v1/status", (route) => route.abort());
+  await waitForText(page, "These are the last known problems");
+  assert.ok(await page.getByText("check its process").isVisible());
+  assert.equal(await page.locator(".health").evaluate((card) => getComputedStyle(card).opacity), "1");
+  const status = await sendRequest("/v1/status");
+  const expected = new URL(status.nodes.find((node) => node.host.endsWith("3")).url).host;
+  assert.deepEqual(await page.getByRole("alert").getByRole("link").allTextContents(), [expected]);
+});
+
+testPage("a page that opens without a quorum says that it is loading", async (page) => {
+  killNode(2);
+  killNode(3);
+  await signIn(page, rootToken, "#files");
+  await page.getByRole("status").waitFor();
+  await waitForText(page, "do not answer at the moment");
+  assert.doesNotMatch(await page.locator("body").innerText(), /unavailable:|deadline/);
 });

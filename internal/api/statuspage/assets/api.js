@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{code: string, message: string, action: string}} Problem
- * @typedef {{id: string, host: string, zone: string, site?: string, address: string, liveness: string, slow?: boolean, maintenance_until?: string, role: string, version: string,
+ * @typedef {{id: string, host: string, zone: string, site?: string, address: string, url: string, liveness: string, slow?: boolean, maintenance_until?: string, role: string, version: string,
  *   physical_bytes: number, capacity_bytes: number, free_bytes: number, blob_count: number,
  *   corrupt_blob_count: number, replica_count: number, leader_count: number, disks?: {state: string}[], load?: NodeLoad}} Member
  * @typedef {{id: string, kind: string, start: string, leader: string, voters: string[],
@@ -41,6 +41,12 @@ export class ResponseError extends Error {
   }
 }
 
+/** The messages of these statuses name shards and calls, which tell a reader nothing. @param {number} status @param {string} message */
+function createResponseError(status, message) {
+  if (status === 429) return new ResponseError(status, "The cluster is overloaded at the moment.");
+  return new ResponseError(status, status === 503 ? "The hosts that this needs do not answer at the moment." : message);
+}
+
 /** @param {unknown} error @param {number} status */
 export const hasStatus = (error, status) => error instanceof ResponseError && error.status === status;
 
@@ -67,13 +73,13 @@ async function fetchJSON(route) {
   const response = await sendRequest(route, { headers: { Authorization: `Bearer ${encodeURIComponent(getToken())}` } });
   if (response.ok) return response.json().catch(throwConnectionError);
   const body = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
-  throw new ResponseError(response.status, body.message);
+  throw createResponseError(response.status, body.message);
 }
 
 /** @returns {Promise<Access>} */
 export const fetchAccess = () => fetchJSON("/v1/token");
 
-/** @returns {Promise<{endpoints: {url: string}[]}>} */
+/** @returns {Promise<{endpoints: {url: string, zone?: string}[]}>} */
 export const fetchEndpoints = () => fetchJSON("/v1/endpoints");
 
 /** @param {string} prefix @param {string} after @returns {Promise<Usage & {children: Usage[], next?: string}>} */
@@ -110,7 +116,7 @@ export const fetchListing = (prefix, after) =>
 export async function downloadFile(path) {
   const action = `download?${new URLSearchParams({ path })}`;
   const response = await sendRequest(action, { method: "POST", body: new URLSearchParams({ token: getToken() }) });
-  if (!response.ok) throw new ResponseError(response.status, await response.text());
+  if (!response.ok) throw createResponseError(response.status, await response.text());
   await response.body?.cancel();
   const form = Object.assign(document.createElement("form"), { method: "post", action });
   form.append(Object.assign(document.createElement("input"), { type: "hidden", name: "token", value: getToken() }));

@@ -15,6 +15,7 @@ const MIN_POLL_INTERVAL_MS = 3000;
 const POLL_INTERVAL_PER_NODE_MS = 15;
 /** A view with many directories refreshes less often, so that it queries for about a tenth of the time at most. */
 const REFRESH_INTERVAL_PER_DURATION = 10;
+const ENDPOINT_POLL_INTERVAL_MS = 10_000;
 const MAX_NODE_LINKS = 5;
 /** The last health is withdrawn once a status takes this long. */
 const STATUS_OVERDUE_MS = 4000;
@@ -39,8 +40,8 @@ const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
 
 /** Aborted when the current view is replaced. */
 let viewLifetime = new AbortController();
-/** The other nodes, as last listed. @type {URL[]} */
-let otherNodes = [];
+/** The nodes that were alive when last listed. @type {{url: string, zone?: string}[]} */
+let liveNodes = [];
 
 /** @param {ReturnType<typeof getHealthState>} [state] */
 function showHealth(state) {
@@ -48,18 +49,24 @@ function showHealth(state) {
   document.title = state ? `${state.label} · dedupvol` : "dedupvol";
 }
 
-async function refreshOtherNodes() {
-  const { endpoints } = await fetchEndpoints();
-  const urls = endpoints.filter(({ url }) => /^https?:/.test(url) && URL.canParse(url)).map(({ url }) => new URL("/-/ui/", url));
-  otherNodes = urls.filter((url) => url.origin !== location.origin).slice(0, MAX_NODE_LINKS);
+async function refreshLiveNodes() {
+  liveNodes = (await fetchEndpoints()).endpoints;
+  return ENDPOINT_POLL_INTERVAL_MS;
+}
+
+/** Returns the pages of other live nodes. The zones take turns, because a whole one may have failed with this node. */
+function selectOtherPages() {
+  const others = liveNodes.filter(({ url }) => /^https?:/.test(url) && URL.canParse(url) && new URL(url).origin !== location.origin);
+  const indexed = [...Map.groupBy(others, ({ zone }) => zone).values()].flatMap((nodes) => nodes.map(({ url }, index) => ({ url, index })));
+  return indexed.sort((a, b) => a.index - b.index).slice(0, MAX_NODE_LINKS).map(({ url }) => new URL("/-/ui/", url));
 }
 
 /** @param {unknown} [error] Absent to clear the message. */
 function showError(error) {
   if (hasStatus(error, 401)) changeToken("");
   getElement("error").textContent = error instanceof Error ? error.message : "";
-  if (!(error instanceof ConnectionError) || otherNodes.length === 0) return;
-  const links = otherNodes.map((url) => createElement("a", { href: url + location.hash }, url.host));
+  const links = selectOtherPages().map((url) => createElement("a", { href: url + location.hash }, url.host));
+  if (!(error instanceof ConnectionError) || links.length === 0) return;
   getElement("error").append(" Sign in on another node:", ...links.flatMap((link) => [" ", link]));
 }
 
@@ -84,6 +91,14 @@ async function pollUntilAborted(refresh, element, signal) {
   }
 }
 
+/** Starts pollUntilAborted, and resolves at the first success. @type {typeof pollUntilAborted} */
+const startPolling = (refresh, element, signal) =>
+  new Promise((resolve) => pollUntilAborted(async () => {
+    const interval = await refresh();
+    resolve();
+    return interval;
+  }, element, signal));
+
 /** @param {View} view @param {AbortSignal} signal */
 async function refreshStatus(view, signal) {
   function showUnknownStatus() {
@@ -98,6 +113,8 @@ async function refreshStatus(view, signal) {
   }).finally(() => clearTimeout(overdueTimer));
   if (signal.aborted) return 0;
   showHealth(getHealthState(status));
+  // Unlike the list of endpoints, a status is current while the control shard has no quorum.
+  liveNodes = status.nodes.filter((node) => node.liveness === "alive");
   await view.update?.(status);
   return status.nodes.length * POLL_INTERVAL_PER_NODE_MS;
 }
@@ -131,10 +148,10 @@ function createForbiddenView(grant, { grants }) {
 }
 
 /**
- * Opens the view in the URL, or without one the first that the token may see.
+ * Opens the view in the URL, or without one the first that the token may see. Resolves once it has its first data.
  * @param {Access} access @param {AbortSignal} signal
  */
-function openView(access, signal) {
+async function openView(access, signal) {
   const permitted = VIEWS.filter(({ grant }) => access.grants.includes(grant));
   const [requestedHash, query] = location.hash.split("?");
   const selected = VIEWS.find(({ hash }) => hash === requestedHash)
@@ -147,10 +164,11 @@ function openView(access, signal) {
   const view = permitted.includes(selected)
     ? selected.create(new URLSearchParams(query), access, showViewError) : createForbiddenView(selected.grant, access);
   getElement("view").append(view.element);
-  loadView(view, signal);
-  if (view.refresh) pollUntilAborted(() => refreshView(view), view.element, signal);
-  if (!access.grants.includes("admin")) return;
-  pollUntilAborted(() => refreshStatus(view, signal), view.update && view.element, signal);
+  const isAdmin = access.grants.includes("admin");
+  const firstStatus = isAdmin && startPolling(() => refreshStatus(view, signal), view.update && view.element, signal);
+  if (!isAdmin) startPolling(refreshLiveNodes, undefined, signal);
+  const firstRefresh = view.refresh && startPolling(() => refreshView(view), view.element, signal);
+  await Promise.all([loadView(view, signal), firstRefresh, view.update && firstStatus]);
 }
 
 async function showView() {
@@ -161,14 +179,17 @@ async function showView() {
   getElement("view").replaceChildren();
   getElement("sign-in").hidden = isSignedIn;
   getElement("tabs").hidden = !isSignedIn;
+  getElement("loading").hidden = !isSignedIn;
   if (!isSignedIn) return tokenInput.focus();
 
   while (!signal.aborted) {
     try {
-      const [access] = await Promise.all([fetchAccess(), refreshOtherNodes()]);
+      const [access] = await Promise.all([fetchAccess(), liveNodes.length > 0 || refreshLiveNodes()]);
       if (signal.aborted) return;
       showError();
-      return openView(access, signal);
+      await openView(access, signal);
+      if (!signal.aborted) getElement("loading").hidden = true;
+      return;
     } catch (error) {
       if (signal.aborted) return;
       showHealth();

@@ -34,7 +34,8 @@ function createHealthCard(status) {
     return [...shown, createProblem({ code, message: `${formatNumber(omittedCount)} more of this kind`, action: "run `dedupvol status` for the full list" })];
   });
   const summary = `${formatCount(status.nodes.length, "node")} · ${formatCount(status.shards.length, "shard")} · cluster ${status.cluster_id}`;
-  return createElement("section", `card health ${severity}`, createElement("h2", {}, label), createNote(summary), createElement("ul", {}, ...items));
+  return createElement("section", `card health ${severity}`, createElement("h2", {}, label), createNote(summary), createElement("ul", {}, ...items),
+    createElement("p", "muted outdated", "These are the last known problems. A newer status has not arrived yet."));
 }
 
 /** @param {Figure} figure */
