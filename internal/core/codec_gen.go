@@ -1556,8 +1556,8 @@ func (z Policies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, string(z.Prefix))
 	o = msgp.AppendDuration(o, z.MaxAge)
 	o = msgp.AppendBool(o, z.IsSinceRead)
@@ -1570,6 +1570,7 @@ func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.TrashAge)
 	o = msgp.AppendBool(o, z.IsPaused)
 	o = msgp.AppendDuration(o, z.KeepReportedAge)
+	o = msgp.AppendInt64(o, z.MaxBytes)
 	return
 }
 
@@ -1686,6 +1687,14 @@ func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1700,7 +1709,7 @@ func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Policy) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Prefix)) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.DurationSize
+	s = 1 + msgp.StringPrefixSize + len(string(z.Prefix)) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.DurationSize + msgp.Int64Size
 	return
 }
 
