@@ -54,14 +54,13 @@ measure_restart() {
 measure_load() {
   local timeout_count load
   timeout_count=$(count_log_lines 'raise the watermark')
-  "$fleet" phase load 120 fleet --rate "${SAVE_RATE:-100}" &
+  "$BENCH" bench --keep --heap 0 --seed $SRANDOM --retry-timeout 30s --duration 120s --rate "${SAVE_RATE:-100}" fleet &
   load=$!
   for number in 1 2 3 4 5; do sleep 8 && time_command ok-to-stop "$BENCH" node ok-to-stop "h0-$number"; done
   measure_restart
   time_command "fsck, which finds the writes in progress" "$BENCH" fsck
   wait $load || true
   echo "timeouts of the watermark: $(($(count_log_lines 'raise the watermark') - timeout_count))"
-  "$fleet" report load "$directory"
 }
 
 "$BENCH" quota set --all-paths "" 100TB >/dev/null

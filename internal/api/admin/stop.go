@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -28,6 +31,14 @@ func (h *Handler) checkStop(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Until the index has the refs of all earlier links, it may lack their entries, or count them as released.
+	ctx, cancel := context.WithCancel(r.Context())
+	var delivery errgroup.Group
+	defer func() {
+		cancel()
+		_ = delivery.Wait() // A shard without a quorum is the answer.
+	}()
+	delivery.Go(func() error { return namespace.Acquisitions.WaitForDelivery(ctx, h.config.Router, acquisitionTimeout) })
 	survey := h.config.Control.CollectSurvey(r.Context())
 	status := h.buildStatus(survey)
 	check := schema.StopCheck{
@@ -64,8 +75,7 @@ func (h *Handler) checkStop(r *http.Request) (any, error) {
 	if len(check.UnavailableShards) > 0 {
 		return check, nil
 	}
-	// Until the index has the refs of all earlier links, it may lack their entries, or count them as released.
-	if err := namespace.Acquisitions.WaitForDelivery(r.Context(), h.config.Router, acquisitionTimeout); err != nil {
+	if err := delivery.Wait(); err != nil {
 		return nil, fmt.Errorf("wait for the index to receive the refs of earlier saves: %w", err)
 	}
 	effect, err := index.NewClient(h.config.Router).EvaluateOutage(r.Context(), outage)
