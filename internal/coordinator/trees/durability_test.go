@@ -16,6 +16,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/treetest"
 )
 
@@ -79,6 +81,39 @@ func TestWorkOfASaveFollowsItsChangeWhileAHostIsDown(t *testing.T) {
 		files["500"] = "changed"
 		require.Less(t, measureSave(), firstByteCount/20)
 	}, withDefaultEpochs, func(config *node.Config) { config.Transport = byteCounter{config.Transport, byteCount} })
+}
+
+// measureRows returns the uncompressed bytes of the rows of the namespace and the index, summed over all replicas.
+func (f *fixture) measureRows() (byteCount int) {
+	for _, member := range f.Nodes {
+		require.NoError(f.t, member.Shards.VisitReplicas(f.t.Context(), func(reader *fsm.Reader, state *fsm.State) {
+			for key, value := range reader.ScanAll() {
+				if state.Descriptor.Kind != shard.Control {
+					byteCount += len(key) + len(value)
+				}
+			}
+		}))
+	}
+	return byteCount
+}
+
+func TestWorkOfAnUnchangedSaveAtANewPath(t *testing.T) {
+	runWithNodes(t, 8, func(t *testing.T, f *fixture) {
+		const base, path = "pipeline/builds/acme/app/16/workspace", "pipeline/builds/acme/app/17/workspace"
+		time.Sleep(time.Minute) // The balancer adds the voters.
+		f.mustSaveTree(base, "first")
+		time.Sleep(4 * time.Minute) // The results of its commands are pruned.
+		save := f.newSave(path, f.buildTree("first", 0))
+		save.BasePath = base
+		rowBytes, proposalCount := f.measureRows(), f.countProposals()
+		_, err := save.Run(t.Context(), f.node.Trees)
+		require.NoError(t, err)
+		time.Sleep(4 * time.Minute)
+		rowBytes, proposalCount = f.measureRows()-rowBytes, f.countProposals()-proposalCount
+		t.Logf("%d log entries, and %d bytes of rows", proposalCount, rowBytes)
+		require.Less(t, proposalCount, int64(10))
+		require.Less(t, rowBytes, 2000)
+	}, withDefaultEpochs)
 }
 
 func TestMarkedTreeAsksForAFileWhoseHostsAreDown(t *testing.T) {
