@@ -20,6 +20,9 @@ const (
 	// maxBlockFileCount and maxBlockNodeCount spread the work on tiny items over the nodes, and over the client's cores.
 	maxBlockFileCount = 1024
 	maxBlockNodeCount = 256
+	// After minBlockFileCount members, one path in blockBoundaryInterval starts a block.
+	minBlockFileCount     = 256
+	blockBoundaryInterval = 512
 )
 
 // blockItem is a node, or a nonempty file.

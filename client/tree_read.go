@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/url"
 	"slices"
@@ -91,14 +92,27 @@ func isLargeFile(member *TreeMember) bool { return member.Size > wire.MaxPackedF
 // isStreamedFile reports whether member is too large even for a block of its own.
 func isStreamedFile(member *TreeMember) bool { return member.Size > wire.MaxTreeReadFileSize }
 
-// divideMembers returns blocks of small members, and each large file alone.
-func divideMembers(members []TreeMember) [][]TreeMember {
-	return divideBySize(members, maxBlockFileCount, maxBlockSize, func(member *TreeMember) int64 {
+// divideMembers returns blocks of small members, and each large file alone. The paths determine most boundaries, so the
+// nodes can serve a new version from the blocks of the previous one.
+func divideMembers(members []TreeMember) (blocks [][]TreeMember) {
+	count := 0
+	isBoundary := func(member *TreeMember) bool {
+		if count++; count <= minBlockFileCount || crc32.ChecksumIEEE([]byte(member.Path))%blockBoundaryInterval != 0 {
+			return false
+		}
+		count = 1
+		return true
+	}
+	getSize := func(member *TreeMember) int64 {
 		if isLargeFile(member) {
 			return maxBlockSize + 1
 		}
 		return member.Size
-	})
+	}
+	for _, run := range divideRuns(members, isBoundary) {
+		blocks = append(blocks, divideBySize(run, maxBlockFileCount, maxBlockSize, getSize)...)
+	}
+	return blocks
 }
 
 // readFiles is readBlock for members, which are one block.

@@ -318,3 +318,21 @@ func TestTrees(t *testing.T) {
 		requireTree(t, job, "job/damaged", other)
 	})
 }
+
+func TestInsertedMemberChangesFewBlocks(t *testing.T) {
+	members := make([]TreeMember, 20_000)
+	for index := range members {
+		members[index].Path = fmt.Sprintf("directory/%05d", index)
+	}
+	isKnown := map[string]bool{}
+	countNewBlocks := func(members []TreeMember) (count int) {
+		for _, block := range divideMembers(members) {
+			if key := block[0].Path + block[len(block)-1].Path; !isKnown[key] {
+				isKnown[key], count = true, count+1
+			}
+		}
+		return count
+	}
+	require.Greater(t, countNewBlocks(members[1:]), 20)
+	require.LessOrEqual(t, countNewBlocks(members), 3)
+}

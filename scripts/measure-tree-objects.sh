@@ -115,21 +115,29 @@ measure_tar() {
 
 # shellcheck disable=SC2016
 measure_tree() {
-  local get='"$DEDUPVOL" get -q -r "$prefix/tree/4" "$readers/out-$job"'
-  measure_saves tree '"$DEDUPVOL" put -q --tree --cache-dir cache --base "$prefix/tree/$base" tree "$prefix/tree/$version"' 10
+  local get='"$DEDUPVOL" get -q -r "$prefix/tree/$version" "$readers/out-$job"'
+  local put='"$DEDUPVOL" put -q --tree --cache-dir cache --base "$prefix/tree/$base" tree "$prefix/tree/$version"'
+  local -x version=4
+  measure_saves tree "$put" 10
   measure_row 'tree: unchanged, no cache' 3 1 '"$DEDUPVOL" put -q --tree tree "$prefix/tree/4"'
   measure_row 'tree: cp' 10 1 '"$DEDUPVOL" cp -q "$prefix/tree/4" "$prefix/tree/copy-$job"'
   measure_row 'tree: rm' 10 1 '"$DEDUPVOL" rm -q "$prefix/tree/copy-$job"'
   measure_reads "tree: $jobs reads" "$jobs" "$get"
   measure_reads "tree: $jobs reads again" "$jobs" "$get"
   measure_reads 'tree: 1 read' 1 "$get"
-  "$DEDUPVOL" get -q -r --cache-dir "$readers/cache" "$prefix/tree/3" "$readers/out-0"
+  "$DEDUPVOL" get -q -r --cache-dir "$readers/cache" "$prefix/tree/4" "$readers/previous"
+  change_clustered
+  version=5
+  base=4 measure_row 'tree: 3% clustered again' 1 1 "$put"
+  measure_reads "tree: $jobs reads of the next" "$jobs" "$get"
   seq 0 "$jobs" | xargs -P "$jobs" -I{} cp -al "$readers/cache" "$readers/cache-{}" # Each job has its own agent.
   measure_reads "tree: $jobs reads, 3% new" "$jobs" "$get"' --cache-dir "$readers/cache-$job" --cache-size 100GiB'
   measure_reads 'tree: 1 read, 3% new' 1 "$get"' --cache-dir "$readers/cache-0" --cache-size 100GiB'
+  seq "$jobs" | xargs -P "$jobs" -I{} cp -a "$readers/previous" "$readers/out-{}"
+  measure_reads "tree: $jobs updates, 3% new" "$jobs" "$get"
   [[ -w /dev/fuse ]] || return 0
   (cd tree && find . -type f -print0) | sort -z | perl -0 -ne 'print if $. % 50 == 0' >selected
-  local mount='mkdir -p "$readers/mount-$job" && TMPDIR=$readers "$DEDUPVOL" mount --prefetch-list "$prefix/list" "$prefix/tree/4" \
+  local mount='mkdir -p "$readers/mount-$job" && TMPDIR=$readers "$DEDUPVOL" mount --prefetch-list "$prefix/list" "$prefix/tree/5" \
     "$readers/mount-$job" -- env -C "$readers/mount-$job" xargs -0 -a "$PWD/selected" cat >"$readers/sample-$job"'
   measure_row 'mount: 2%, no list' 1 1 "$mount"
   measure_row "mount: $jobs times 2%" "$jobs" "$jobs" "$mount"

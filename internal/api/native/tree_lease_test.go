@@ -282,6 +282,13 @@ func checkBlockReads(t *testing.T, _, job, _ caller) {
 			wire.TreeSelection{EntryCount: 3}, wire.TreeSelection{Path: "f4"}, wire.TreeSelection{FirstIndex: 7, EntryCount: 1}))
 	}
 	require.Equal(t, builtCount+1, countBuiltBlocks(t))
+	job.saveTree("team/next", buildTree(t, slices.Concat([]string{"inserted"}, saved.contents)...))
+	next, _ := job.openLease("team/next", "")
+	expected := saved.contents[0] + saved.contents[1]
+	require.Equal(t, expected, job.readBlock(200, lease, wire.TreeSelection{FirstIndex: 1, EntryCount: 2}))
+	require.Equal(t, expected, job.readBlock(200, next, wire.TreeSelection{FirstIndex: 2, EntryCount: 2}))
+	require.Equal(t, builtCount+2, countBuiltBlocks(t), "the versions share the block")
+	require.Equal(t, "inserted"+saved.contents[0], job.readBlock(200, next, wire.TreeSelection{FirstIndex: 1, EntryCount: 2}))
 	require.Equal(t, saved.contents[2], job.expectStatus(200, "GET trees/team/blocks?member=f2", "", lease).body)
 	job.readBlock(400, lease, wire.TreeSelection{FirstIndex: 7, EntryCount: 2})
 	job.readBlock(400, lease, wire.TreeSelection{FirstIndex: -1, EntryCount: 2})

@@ -20,35 +20,54 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/compression"
 )
 
-// ReadBlock returns the concatenated bytes that selections name in version, as zstd frames that nobody may change.
+// ReadBlock returns the concatenated bytes that selections name in version, as zstd frames that nobody may change. The
+// versions of a tree share each block whose contents are the same in them.
 func (c *Cache) ReadBlock(ctx context.Context, version *trees.Version, selections []wire.TreeSelection) ([]byte, error) {
-	// The key does not depend on the nodes, so only the reader that builds the block loads any.
+	if err := checkSelections(selections, version.File.Tree.EntryCount); err != nil {
+		return nil, err
+	}
 	request := append([]byte("selections"), version.File.Fingerprint[:]...)
 	for index := range selections {
 		request, _ = selections[index].MarshalMsg(request) // never fails for this type
 	}
-	return c.getBlock(ctx, sha256.Sum256(request), func() ([]byte, error) {
-		if err := checkSelections(selections, version.File.Tree.EntryCount); err != nil {
-			return nil, err
-		} else if hasRange(selections) {
-			return readRange(ctx, version, selections)
-		}
-		contents, size, err := selectContents(ctx, version, selections)
+	if hasRange(selections) {
+		return c.getBlock(ctx, sha256.Sum256(request), func() ([]byte, error) { return readRange(ctx, version, selections) })
+	}
+	// The key of the contents is cached by the request, so only one of the readers of a block loads any nodes.
+	key, _, err := c.getValue(ctx, sha256.Sum256(request), func() ([]byte, error) {
+		contents, _, err := selectContents(ctx, version, selections)
 		if err != nil {
 			return nil, err
 		}
-		if len(contents) == 1 && size > wire.MaxPackedFileSize {
-			return readStoredFrames(ctx, version, contents[0])
+		digest := sha256.New()
+		digest.Write([]byte("contents"))
+		for index := range contents {
+			digest.Write(contents[index].Fingerprint[:])
 		}
-		return compressBlock(ctx, size, func(data []byte) ([]byte, error) {
-			output := bytes.NewBuffer(data)
-			for _, outcome := range version.ReadContents(ctx, contents, false) {
-				if err := writeOutcome(output, &outcome); err != nil {
-					return nil, err
-				}
+		return digest.Sum(nil), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.getBlock(ctx, blockKey(key), func() ([]byte, error) { return buildBlock(ctx, version, selections) })
+}
+
+func buildBlock(ctx context.Context, version *trees.Version, selections []wire.TreeSelection) ([]byte, error) {
+	contents, size, err := selectContents(ctx, version, selections)
+	if err != nil {
+		return nil, err
+	}
+	if len(contents) == 1 && size > wire.MaxPackedFileSize {
+		return readStoredFrames(ctx, version, contents[0])
+	}
+	return compressBlock(ctx, size, func(data []byte) ([]byte, error) {
+		output := bytes.NewBuffer(data)
+		for _, outcome := range version.ReadContents(ctx, contents, false) {
+			if err := writeOutcome(output, &outcome); err != nil {
+				return nil, err
 			}
-			return output.Bytes(), nil
-		})
+		}
+		return output.Bytes(), nil
 	})
 }
 

@@ -55,32 +55,41 @@ func NewCache() *Cache {
 	return c
 }
 
-// getBlock returns zstd frames that nobody may change. After a miss it calls buildFrames, for which concurrent callers
-// wait. Its failure may be due to its own request or lease, so each of them then tries again.
+// getBlock is getValue for zstd frames.
 func (c *Cache) getBlock(ctx context.Context, key blockKey, buildFrames func() ([]byte, error)) ([]byte, error) {
+	frames, isBuilt, err := c.getValue(ctx, key, buildFrames)
+	if isBuilt {
+		counters.TreeBlocks.WithLabelValues("built").Inc()
+	} else if err == nil {
+		counters.TreeBlocks.WithLabelValues("shared").Inc()
+	}
+	return frames, err
+}
+
+// getValue returns bytes that nobody may change. After a miss it calls buildValue, for which concurrent callers wait. Its
+// failure may be due to its own request or lease, so each of them then tries again.
+func (c *Cache) getValue(ctx context.Context, key blockKey, buildValue func() ([]byte, error)) (_ []byte, isBuilt bool, _ error) {
 	for {
 		frames, current, isOwn := c.findBlock(key)
 		switch {
 		case isOwn:
-			counters.TreeBlocks.WithLabelValues("built").Inc()
 			defer c.finishBuild(key, current)
 			err := c.buildSlots.Acquire(ctx, 1)
 			if err == nil {
 				defer c.buildSlots.Release(1)
-				current.frames, err = buildFrames()
+				current.frames, err = buildValue()
 			}
-			return current.frames, err
+			return current.frames, true, err
 		case current != nil:
 			select {
 			case <-current.done:
 				frames = current.frames
 			case <-ctx.Done():
-				return nil, context.Cause(ctx)
+				return nil, false, context.Cause(ctx)
 			}
 		}
 		if frames != nil {
-			counters.TreeBlocks.WithLabelValues("shared").Inc()
-			return frames, nil
+			return frames, false, nil
 		}
 	}
 }
