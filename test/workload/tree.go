@@ -36,6 +36,8 @@ const (
 	treeTimeout   = 10 * time.Second
 	// treeDelayFactor multiplies Config.Delay, since an operation has many files.
 	treeDelayFactor = 6
+	// One save in backupRestoreInterval is made as the restore of a backup makes it.
+	backupRestoreInterval = 5
 )
 
 // treeLoad saves, reads, copies, deletes and restores directory trees through the Go client.
@@ -106,6 +108,9 @@ func (l *treeLoad) saveTree(path, base string, version int64) bool {
 	request, options := history.Request{Kind: history.Put, Path: path, Value: newTreeValue(version)}, &client.TreeSaveOptions{Base: base}
 	options.Metadata = map[string]string{tagName: request.Value.Tag}
 	return l.recordOperation("save", request, func(ctx context.Context) (history.Value, error) {
+		if version%backupRestoreInterval == 0 {
+			ctx, options.Base = client.VerifyDuplicates(ctx), ""
+		}
 		_, err := l.client.SaveTree(ctx, path, source, options)
 		return history.Value{}, err
 	})
