@@ -121,12 +121,33 @@ func (s *simulation) checkSharedRoot() {
 		if err != nil {
 			return err
 		}
-		if err := n.Volume.Delete(ctx, volume.DeleteRequest{Path: smaller}); err != nil {
+		lookupErr := s.checkLookupEpoch(ctx, n, read.File.Fingerprint)
+		if err := errors.Join(lookupErr, n.Volume.Delete(ctx, volume.DeleteRequest{Path: smaller})); err != nil {
 			return err
 		}
 		return s.checkReleaseEpoch(ctx, n, &read)
 	}
 	_ = choose(s.instances...).callNodeWithTimeout(context.Background(), treeTimeout, check)
+}
+
+// checkLookupEpoch requires that the reclamation of a subtree would wait for the epoch with which its lookup answers.
+func (s *simulation) checkLookupEpoch(ctx context.Context, n *node.Node, root core.Fingerprint) error {
+	client := index.NewClient(n.Router)
+	answer := client.LookupSubtrees(ctx, []core.Fingerprint{root})[0]
+	if answer.Err != nil || s.hasForcedRecovery {
+		return nil
+	}
+	for subtrees, err := range client.ScanSubtrees(ctx) {
+		for _, stored := range subtrees {
+			if stored.Value.List == answer.Subtree.List && stored.Value.ReleaseEpoch < answer.Subtree.ReleaseEpoch {
+				s.reportLoss("the lookup of a subtree answers epoch %d, but its release epoch is %d", answer.Subtree.ReleaseEpoch, stored.Value.ReleaseEpoch)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *simulation) checkReleaseEpoch(ctx context.Context, n *node.Node, read *namespace.Resolution) error {
