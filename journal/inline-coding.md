@@ -47,11 +47,29 @@ deletes as many files as it saves. It ran on 12 nodes with epochs of 3 s, on fou
 | Reads, p50 in ms | 18; 19; 27 | 13; 8; 7 |
 
 The first column includes the conversion of the 40 files of the pool. That pool was too small, so in both a quarter of the deletes found no
-file. Short-lived files do not favor replicas at all: three of them are more bytes than a code. **Modeled hard disks were not measured.** Fragments
-of up to 128 MiB take the same path to them as before. A file that is reclaimed before its conversion never reached a disk, and now may.
+file. Short-lived files do not favor replicas at all: three of them are more bytes than a code.
+
+### On modeled hard disks
+
+`dense -ssd-in-memory -nodes 13 -disk-gib 8 -pool 80 -duration 25s -rates 8 mix`, with epochs of 2 s, no reclaim delay and a cache of 16 MiB, ran with three seeds. *Conversion* is the same code with
+`DefersCoding` set. All six runs shared one VM, with four cores each, which were nearly saturated.
+
+| | Conversion | Coded upload |
+|---|---|---|
+| Disks busy, % | 8; 4; 6 | 9; 6; 8 |
+| Seeks for a save and its three reads | 9.4; 4.9; 5.7 | 11.2; 6.8; 7.4 |
+| MB written to the disks for a save | 0.7; 0.8; 0.3 | 3.2; 3.0; 1.8 |
+| MB on the SSDs at the end | 1,379; 1,511; 1,816 | 521; 441; 753 |
+| CPU ms for a save | 317; 265; 263 | 381; 213; 230 |
+| Reads, p99 in s | 3.9; 1.8; 2.8 | 14.7; 1.7; 2.1 |
+
+**Coded uploads cost 20 to 40% more seeks here,** nearly all in reads. Their fragments reach the disks within three epochs, so some early reads find them there. The conversions had not caught up: they had written a quarter as much,
+and left three times the bytes on the SSDs. The first coded run also had 7 failed deletes, whose messages we did not keep. That workload cannot delete a file behind one that is still being read, so it probably ran out of paths.
+Most deletes of so short a run remove preloaded paths, so it says little about short-lived files.
 
 ## The goals
 
+[The goals for large files](goals-large-files.md) has the present state.
 `scripts/measure-large-saves.sh` ran three times on a quiet 32-core VM, with 12 nodes of `rs(6,3)`, before "Keep a late host in a coded upload" and
 "Decode the frames of a coded upload once". **The VM's one disk slowed down to a few hundred MB/s during each run,** so all rates of new bytes are
 those of the disk. e0dbde8 reached the time limit in every run, and a dash marks what it did not finish.
@@ -121,3 +139,20 @@ A file of 5 MB adds about 22 ms for its nine streams, files and 36 fsyncs. "Try 
 | Fragments of one block as records in a segment | 6.0; 6.8; 6.3 | 12.1; 13.2; 12.9 | Worse, although it needs no file and one fsync. It copies each fragment into the page cache. |
 
 The last design does not affect files of 47 MB, so that cell shows the noise. None reaches either goal: the transfer alone takes over 2 ms for a MB.
+
+## One pass over a stripe
+
+On the quiet 32-core VM, a profile of 47 MB files has 8.3 ms for a MB, already with the change below: 1.9 to send, 1.4 to receive, 1.0 for the encoder, 1.0 for the hashes, 0.5 for the disk, 0.35 for the client's bytes, and 0.3 each for the
+test of compressibility and the scheduler. The scheduler is thus **not** why idle cores cost more, as we had guessed. The copies within those steps take 1.0 ms, so the likelier cause is that each step finds the bytes in another core's cache.
+
+A stripe of 9 to 20 MiB went through memory four times: for the parity, twice for the checksums, and for the parity's check. Those now share one pass over columns of 32 KiB, and the checksums are computed once.
+
+| `BenchmarkEncoder` on four busy cores, µs for a MiB | Before | After |
+|---|---|---|
+| `rs(6,3)` | 114; 223; 169 | 117; 70; 67 |
+| `rs(16,4)` | 382; 365; 357 | 202; 115; 193 |
+
+With four cores at work, that is at most 0.3 and 0.8 ms of CPU for a MB, which is within the noise of a whole save.
+
+A fragment's catalog row needs no sync, since a start adopts a file without one. That is among [the trials for small saves](small-beside-large.md). Files of 5.3 MB took 11.1 and 11.3 ms for a MB
+without that sync, and 13.6 and 11.6 with it. So small a gain was not worth making adoption, which waits for a fence of the index, the normal end of a crash.

@@ -57,3 +57,20 @@ On the simulated network, 15 relays lose 0 s when one is killed or sends wrong b
 | CPU of the nodes, s | 35; 37 | **19; 20** |
 | Bytes between nodes, GB | 8.8; 8.8 | **3.7; 3.5** |
 | The busiest node's, in copies | 4.9; 4.8 | 4.6; 2.9 |
+
+## The last machines on 400 hosts
+
+With the tree, [the last of 100 machines](full-size.md#400-and-1000-hosts-again) finished after 16.2 s. Each had 20 agents and four nodes on four cores. Its report has the time that it lost to other tenants in the first
+second of the storm, and in the minute at the design peak of the same run.
+
+| Machine | Finished after, s | Stolen in the storm | At the peak |
+|---|---|---|---|
+| The first | 5.3 | 0% | 1% |
+| The 96th | 11.2 | 35% | 11% |
+| The 97th | 12.4 | 40% | 50% |
+| The 98th | 12.6 | 57% | 62% |
+| The 99th | 14.8 | 55% | 62% |
+| The last | 16.2 | 11% | 8% |
+
+The median machine lost 10% at the peak. So three of the four that missed 12 s had half of their cores, and a machine's own agents cannot use another's: on four local cores, the agents' hashing and comparing took as much CPU as
+all nodes together. The last machine was not starved in those samples. The reports name neither its parents nor its later load.
