@@ -200,7 +200,7 @@ func TestBusiestIdleNodeIsIndependentOfClusterSize(t *testing.T) {
 				f := startTree(t, nodeCount, func(config *node.Config) {
 					config.Transport = loggingTransport{config.Transport, config.Address, log, linkCheckLog}
 				})
-				time.Sleep(3 * time.Minute) // Each node audits its blobs once, 3 minutes after its start.
+				time.Sleep(4 * time.Minute) // Each node audits its blobs once, from 3 minutes after its start.
 				log.takeMaximums()
 				linkCheckLog.takeMaximums()
 				time.Sleep(time.Minute)
