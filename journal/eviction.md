@@ -14,6 +14,9 @@ answers both. Only the chosen options were built. The figures of the others are 
 | No rule deletes within 3 hours of the last use | It changes every rule with a shorter age. |
 | **A time in the link, which the shard checks when it deletes** | Chosen. It needs no knowledge of rules, and moves with the row. |
 
+`BenchmarkKeepAll` in the same package as the eviction checked 102,000 kept paths a second, with one caller and 100,000 links. That is one run on a
+busy machine. About three quarters of a leader's time for them is Pebble's point reads.
+
 The stated time is an option of the rule, because no cache can shrink below what builds use within it.
 
 ## Finding the oldest files
@@ -48,4 +51,5 @@ All files of a batch have the same millisecond. A cutoff in time would have evic
 |---|---|
 | Record a read at most once a minute | A small cache under load turns over in seconds, and would evict its busiest files. It is now once a second. |
 | Evict later files in place of kept ones | While kept files fill the size, every other file would go at once. A kept file now only stays beyond the size. |
+| The first replica of a share's first shard can relay it | The parts of a split list the same node first, which then made half of all calls among 7 nodes and 64 shards. The replica is now random. |
 | A simulated client with steady requests finds wrong evictions | Each use between a delete and its discovery can excuse the delete. Two mutations survived 60 seeds. The client now lists between short bursts, and prefers the files that are about to go. |

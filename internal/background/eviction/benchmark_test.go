@@ -3,6 +3,7 @@ package eviction_test
 import (
 	"flag"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
-var benchmarkFileCount = flag.Int("files", 300_000, "number of files in BenchmarkEvictionOfAThird")
+var benchmarkFileCount = flag.Int("files", 300_000, "number of files in each benchmark")
 
 // The names are in random order. Run it with -benchtime 1x.
 func BenchmarkEvictionOfAThird(b *testing.B) {
@@ -37,4 +38,24 @@ func BenchmarkEvictionOfAThird(b *testing.B) {
 	b.ReportMetric(float64(evictedCount)/b.Elapsed().Seconds(), "evictions/s")
 	b.ReportMetric(float64(readCounter(b, counters.EvictionRows)-initialCount)/float64(evictedCount), "links/eviction")
 	require.True(b, slices.Equal(slices.Sorted(slices.Values(paths[evictedCount:])), f.listPaths("")), "other files remain")
+}
+
+// Each call checks 1,000 paths that are kept already.
+func BenchmarkKeepAll(b *testing.B) {
+	const batchLength = 1000
+	cluster := nodetest.Start(b, 3)
+	f := fixture{b, cluster.Nodes[1], cluster}
+	batches := slices.Collect(slices.Chunk(generatePaths("cache/cas/"+strings.Repeat("0", 58), *benchmarkFileCount), batchLength))
+	for _, batch := range batches {
+		f.saveBatch(batch)
+		f.Volume.KeepAll(b.Context(), batch)
+	}
+	for index := 0; b.Loop(); index++ {
+		for _, outcome := range f.Volume.KeepAll(b.Context(), batches[index%len(batches)]) {
+			if outcome.Err != nil {
+				b.Fatal(outcome.Err)
+			}
+		}
+	}
+	b.ReportMetric(float64(b.N*batchLength)/b.Elapsed().Seconds(), "paths/s")
 }

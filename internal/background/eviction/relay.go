@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -67,7 +68,8 @@ func (e *Evictor) relayPhase(ctx context.Context, request relayRequest) (sum rel
 // callRelay serves request itself if no replica of the first shard answers. All phases may be repeated.
 func (e *Evictor) callRelay(ctx context.Context, request *relayRequest) relayResponse {
 	first, _ := e.router.Map().Lookup(shard.Namespace, request.Ranges[0].Start)
-	for _, replica := range first.Replicas {
+	for _, index := range rand.Perm(len(first.Replicas)) { // The parts of a split list the same node first.
+		replica := first.Replicas[index]
 		if member, isKnown := e.mirror.GetMember(replica.Node); isKnown && member.Liveness == core.Alive {
 			if response, err := relayMethod.Call(ctx, e.router.Endpoint(), replica.Node, request); err == nil {
 				return *response

@@ -69,9 +69,8 @@ func (o rangeOperation[Request, Response]) callRanges(
 		rangeIndex int
 	}
 	var parts []part
-	shards := router.Map().List(shard.Namespace)
 	for index, whole := range ranges {
-		for _, keys := range whole.splitByShards(shards) {
+		for _, keys := range whole.splitByShards(router.Map().ListStarting(shard.Namespace, whole.export())) {
 			parts = append(parts, part{keys, index})
 		}
 	}

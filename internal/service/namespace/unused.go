@@ -70,9 +70,8 @@ func importRanges(exported []shard.KeyRange) (ranges []keyRange) {
 
 // DivideByShards cuts ranges at the known boundaries of shards.
 func (c Client) DivideByShards(ranges []shard.KeyRange) (parts []shard.KeyRange) {
-	shards := c.router.Map().List(shard.Namespace)
 	for _, whole := range importRanges(ranges) {
-		for _, part := range whole.splitByShards(shards) {
+		for _, part := range whole.splitByShards(c.router.Map().ListStarting(shard.Namespace, whole.export())) {
 			parts = append(parts, part.export())
 		}
 	}
