@@ -26,6 +26,32 @@ The limit of 64 KiB covers 87% of the files. It is an estimate: above it, three 
 
 A host that has a replica of the shard also confirms its pending blobs there, without a call.
 
+## Results
+
+[In simulated time](../docs/internals/benchmarking.md#latency-in-simulated-time), with 6,000 files and one run each, a round trip had a p50 of 3.6 ms and a p99 of 83. The p99s vary by a tenth between runs.
+
+| ms | New, p50 | p90 | p99 | Duplicate, p50 | p90 | p99 |
+|---|---|---|---|---|---|---|
+| Without offers | 18.7 | 34.4 | 158 | 16.5 | 32.2 | 119 |
+| With | 15.6 | 29.1 | 126 | 13.1 | 23.6 | 95 |
+
+On 12 processes with 546 shards and `NODE_GOMAXPROCS=4`, the two commits alternated on a quiet 32-core VM: `scripts/local-fleet.sh --preset full --rate 300 --seconds 14 fleet --count 1500`, and then
+`serial` and `small-duplicate`. The second commit also confirms pending blobs locally.
+
+| | Without | With |
+|---|---|---|
+| `fleet`: new save, p50 in ms | 5.62; 5.73; 5.62 | 5.51; 5.30; 5.19 |
+| Its steps before the link, ms | 1.9; 1.9; 1.9 | 1.6; 1.4; 1.4 |
+| Its p99, ms | 12.7; 14.8; 12.4 | 14.5; 12.4; 12.9 |
+| Duplicate, p50 in ms | 4.18; 4.09; 4.01 | 4.18; 4.01; 3.93 |
+| CPU for a request, ms | 3.31; 3.45; 3.36 | 3.63; 3.37; 3.45 |
+| Frames; kB between peers | 12.0, 12.9, 12.9; 18 | 13.6, 12.8, 13.4; 22 |
+| One client: new save, p50 in ms | 4.46; 4.10; 3.84 | 3.72; 4.19; 3.49 |
+| 64 clients: saves a second | 6,163; 5,844; 6,176 | 5,449; 5,829; 6,350 |
+
+A lookup on loopback takes 0.5 ms, and that is the whole gain. Twelve nodes cache most duplicates. **Offers save no CPU time,** although we had expected fewer frames: no replica is on the coordinator,
+so a new file has one more remote seal for the lookup that it spares. They add a fifth to the bytes between peers. We kept them for the round trip, which is a sixth of a save on separate machines.
+
 ## Claims
 
 An offer reaches no leader, so it takes no claim. Each host instead accepts one offer of a content in 10 s. That also covers a follower that has not yet learned of the `Commit`.

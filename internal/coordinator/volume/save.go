@@ -123,6 +123,8 @@ type save struct {
 
 	// offerNodes belongs to stepOffer.
 	offerNodes []core.NodeID
+	// isOfferSealed holds from then until the commit of those blobs starts.
+	isOfferSealed bool
 	// extra is that of the last seal, until the index has listed the other blobs.
 	extra *upload.ExtraReplica
 

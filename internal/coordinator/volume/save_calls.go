@@ -30,7 +30,7 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 			advanceSaves(ctx, v, answered, answers, (*save).acceptLookup)
 		})
 	case stepRefresh:
-		advanceSaves(ctx, v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRefresh)
+		advanceSaves(ctx, v, saves, v.confirmMisses(ctx, saves), (*save).acceptRefresh)
 	case stepRenew:
 		advanceSaves(ctx, v, saves, v.index.RenewEntries(ctx, batching.Map(saves, getFingerprint)),
 			(*save).acceptRenewal)
@@ -49,6 +49,10 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 		v.sendLinks(ctx, saves)
 		v.joinCalls(ctx, performed.step, saves)
 	case stepCommit:
+		if saves[0].isOfferSealed { // alone in its lane
+			v.commitOffered(ctx, saves[0])
+			return
+		}
 		for position, result := range v.index.CommitAll(ctx, batching.Map(saves, (*save).buildAcquisition)) {
 			saves[position].commit = result
 			saves[position].endTurns(result.Outcome == index.Listed, refuseUnknown(result.Err))

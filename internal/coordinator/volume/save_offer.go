@@ -19,10 +19,13 @@ import (
 // maxRunningOffers is the concurrency from which a node's saves would share their calls, which offers do not.
 const maxRunningOffers = minRunningItems
 
+func (v *Volume) getMaxOfferSize() int64 {
+	return int64(v.config.Content.Store.BlockSize() / blobrpc.MaxCallFraction)
+}
+
 // prepareOffer reports whether s begins with stepOffer. It then has offerNodes, the turn to seal and its reservation.
 func (s *save) prepareOffer() bool {
-	maxSize := int64(s.config.Content.Store.BlockSize() / blobrpc.MaxCallFraction)
-	if !s.claim.IsStaged || s.job.isBatch || s.isMember || s.size > maxSize || !s.upload.IsInMemory() ||
+	if !s.claim.IsStaged || s.job.isBatch || s.isMember || s.size > s.getMaxOfferSize() || !s.upload.IsInMemory() ||
 		s.runningOfferCount.Load() >= maxRunningOffers || s.config.IsReclaimSuspended() ||
 		!s.config.Router.Endpoint().Versions().IsActive(core.Version5) {
 		return false
@@ -53,6 +56,7 @@ func (s *save) acceptOffer(offered upload.OfferResult) step {
 	if offered.Sealed.Err == nil {
 		coverage.Mark("offer was sealed")
 		s.runCounts[stepSeal]++
+		s.isOfferSealed = true
 		return s.acceptSeal(offered.Sealed)
 	}
 	// The save must not wait for a claim while it has the turn.

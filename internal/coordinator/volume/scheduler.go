@@ -102,6 +102,9 @@ func (s *save) chooseLane(next step) lane {
 	shards := s.config.Router.Map()
 	switch next {
 	case stepLookUp, stepRefresh, stepRenew, stepRecheck, stepCommit:
+		if next == stepCommit && s.isOfferSealed {
+			break
+		}
 		return lane{step: next, shard: shards.FindID(shard.Index, index.EncodeKey(s.claim.Fingerprint))}
 	case stepLink:
 		return lane{step: next, shard: shards.FindID(shard.Namespace, shard.Key(s.target.Path))}

@@ -23,6 +23,8 @@ type Client struct {
 	claimPolls singleflight.Group
 	// waiterCount is the number of running calls of AwaitClaim.
 	waiterCount atomic.Int64
+	// noticeDebt limits the notices of CommitHedged.
+	noticeDebt atomic.Int64
 }
 
 // NewClient returns a client that calls through router.

@@ -90,6 +90,7 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 		return evaluateOutagePage(reader, config.GetTopology(), key, outage), nil
 	})
 	handleSubtrees(machine)
+	handleNotices(machine)
 	collectMargins := config.handleMargins(machine)
 	RefScanner.Handle(machine, refsum.MergeSources(scanRefs, scanSubtreeRefs))
 	BlobResolver.Handle(machine, func(reader *fsm.Reader, key shard.Key, id [16]byte) bool {
@@ -99,6 +100,6 @@ func NewMachine(config MachineConfig) multiraft.HostedMachine {
 		})
 	})
 	return multiraft.HostedMachine{
-		Machine: machine, Tasks: append(config.Tasks, sums.holdCache, collectMargins), HasScatteredKeys: true,
+		Machine: machine, Tasks: append(config.Tasks, sums.holdCache, collectMargins, newNoticeTask(config.Watermark)), HasScatteredKeys: true,
 	}
 }

@@ -135,6 +135,10 @@ func (s *simulation) linkFile(path core.Path) error {
 	if err != nil {
 		return err
 	}
+	return s.linkContent(path, source)
+}
+
+func (s *simulation) linkContent(path core.Path, source core.File) error {
 	w := s.newWrite(history.Put, path, source.Fingerprint)
 	return s.runWrite(w, func(ctx context.Context, n *node.Node) error {
 		link := volume.LinkRequest{Target: w.target, Fingerprint: source.Fingerprint, Size: source.Size}

@@ -174,6 +174,7 @@ func (s *simulation) runRound(disturb disturbance) {
 	activities.Go(func() { retained.runRequests(ctx) })
 	activities.Go(func() { cache.runRequests(ctx) })
 	activities.Go(func() { s.runStripeClient(ctx, retained) })
+	activities.Go(func() { s.linkFreshContents(ctx) })
 	activities.Go(func() { s.monitorInvariants(ctx) })
 	activities.Go(func() { s.finalizeDuringRound(ctx) })
 	activities.Go(func() { disturb(s, ctx) })

@@ -40,13 +40,15 @@ func (s *simulation) sendSave(ctx context.Context, sent *save) {
 	s.sendSaveTo(ctx, choose(s.instances...), sent)
 }
 
-// sendSaveTo checks an acknowledged save at once, before another write replaces its link.
-func (s *simulation) sendSaveTo(ctx context.Context, coordinator *instance, sent *save) {
+// sendSaveTo checks an acknowledged save at once, before another write replaces its link. It returns the file,
+// which is zero after a failure.
+func (s *simulation) sendSaveTo(ctx context.Context, coordinator *instance, sent *save) (saved core.File) {
 	put := volume.PutRequest{Target: sent.target, Body: bytes.NewReader(sent.content), Size: int64(len(sent.content))}
 	start := time.Now()
 	err := coordinator.callNodeWithTimeout(ctx, time.Minute, func(ctx context.Context, n *node.Node) error {
 		result, err := n.Volume.Put(ctx, put)
 		if err == nil {
+			saved = result.File
 			s.checkDurability(result.File, start)
 			s.startCheck(func(ctx context.Context, n *node.Node) error { return s.checkLink(ctx, n, put.Path) })
 		}
@@ -59,6 +61,7 @@ func (s *simulation) sendSaveTo(ctx context.Context, coordinator *instance, sent
 		sent.finish(outcome, history.Value{})
 		sent.finish = nil
 	}
+	return saved
 }
 
 // stallSavesDuring starts saves, runs event while they are stalled, and waits for their outcomes.
