@@ -7,7 +7,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"flag"
@@ -30,6 +29,7 @@ var (
 	instance    = flag.String("instance", "load", "instance name")
 	duration    = flag.Duration("duration", 10*time.Second, "time to measure")
 	concurrency = flag.Int("concurrency", 48, "calls in progress")
+	sharedCount = flag.Int("share", 1, "calls in progress on each connection")
 	blobCount   = flag.Int("blobs", 100_000, "blobs that find and read store first")
 	blobSize    = flag.Int("size", 64, "bytes of a blob, at least 16")
 	batchLength = flag.Int("batch", 1000, "digests in a call of find, of which one in 20 is missing")
@@ -71,7 +71,11 @@ func (l *load) generateBlob(index int) []byte {
 func runLoad(ctx context.Context, workload string, urls []string) error {
 	l := &load{seed: rand.Uint64()}
 	for index := range *concurrency {
-		client, err := reapitest.NewClient(urls[index%len(urls)], os.Getenv("DEDUPVOL_TOKEN"), *instance)
+		if index%*sharedCount != 0 {
+			l.clients = append(l.clients, l.clients[index-1])
+			continue
+		}
+		client, err := reapitest.NewClient(urls[index / *sharedCount % len(urls)], os.Getenv("DEDUPVOL_TOKEN"), *instance)
 		if err != nil {
 			return err
 		}
@@ -188,7 +192,7 @@ func (l *load) writeBlob(ctx context.Context, client *reapitest.Client) error {
 func (l *load) readBlob(ctx context.Context, client *reapitest.Client) error {
 	index := chooseIndex()
 	data, err := client.Download(ctx, l.stored[index], false, 0, 0)
-	if err == nil && !bytes.Equal(data, l.generateBlob(index)) {
+	if err == nil && reapitest.ComputeDigest(data).GetHash() != l.stored[index].GetHash() {
 		return fmt.Errorf("blob %s has other bytes", l.stored[index].GetHash())
 	}
 	return err

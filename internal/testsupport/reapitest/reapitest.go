@@ -16,7 +16,10 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 )
 
-const chunkSize = 64 << 10
+const (
+	chunkSize           = 64 << 10
+	maxPreallocatedSize = 64 << 20
+)
 
 // Client has one connection, which its caller must close.
 type Client struct {
@@ -102,7 +105,7 @@ func (c *Client) Upload(ctx context.Context, name string, data []byte) (int64, e
 
 // Download returns the bytes that the server sends, without decompressing them.
 func (c *Client) Download(ctx context.Context, blob *remote.Digest, isCompressed bool, offset, limit int64) ([]byte, error) {
-	data := []byte{}
+	data := make([]byte, 0, min(max(blob.GetSizeBytes(), 0), maxPreallocatedSize))
 	stream, err := c.Read(ctx, &bytestream.ReadRequest{
 		ResourceName: c.Instance + "/" + FormatBlob(blob, isCompressed), ReadOffset: offset, ReadLimit: limit,
 	})
