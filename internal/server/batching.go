@@ -10,10 +10,12 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wutong-build/dedupvol/internal/api/access"
+	"github.com/wutong-build/dedupvol/internal/api/reapi"
 	"github.com/wutong-build/dedupvol/internal/platform/rawsocket"
 )
 
@@ -26,9 +28,10 @@ const (
 var batchBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, batchBufferSize) }}
 
 // batchResponses sends a small file and its headers with one system call. net/http has a fixed buffer of
-// 4 KiB, so it would make two or three, and each of them would wake the client. It gives a long response a sendQueue.
+// 4 KiB, so it would make two or three, and each of them would wake the client. It gives a long response a sendQueue,
+// and a connection with gRPC calls a writeBehind.
 func batchResponses(handler http.Handler) http.HandlerFunc {
-	longQueues := semaphore.NewWeighted(maxLongQueueCount)
+	longQueues, writeBehindSlots := semaphore.NewWeighted(maxLongQueueCount), semaphore.NewWeighted(maxWriteBehindCount)
 	return func(w http.ResponseWriter, r *http.Request) {
 		used, isTracked := access.GetConnection(r.Context()).(*connection)
 		if isTracked && r.ProtoMajor == 1 && r.Method == http.MethodGet {
@@ -38,6 +41,10 @@ func batchResponses(handler http.Handler) http.HandlerFunc {
 			}
 			defer writer.queue.finishResponse()
 			w = writer
+		} else if isTracked && used.isAuthenticated.Load() && reapi.IsCall(r) {
+			if conn := unwrapConn(used.conn).(*batchingConn); conn.behind.Load() == nil {
+				conn.behind.CompareAndSwap(nil, newWriteBehind(conn.Conn, writeBehindSlots))
+			}
 		}
 		handler.ServeHTTP(w, r)
 	}
@@ -84,6 +91,8 @@ type batchingConn struct {
 	shouldLinger atomic.Bool
 	// recentBytes were written since the connection was last idle.
 	recentBytes atomic.Int64
+	// behind, once it is set, performs all writes.
+	behind atomic.Pointer[writeBehind]
 
 	// mu is needed because crypto/tls may also write while it reads or closes.
 	mu    sync.Mutex
@@ -97,7 +106,18 @@ func (c *batchingConn) Write(data []byte) (int, error) {
 	if c.batch != nil {
 		return c.batch.Write(data)
 	}
+	if behind := c.behind.Load(); behind != nil {
+		return behind.Write(data)
+	}
 	return c.Conn.Write(data)
+}
+
+// SetWriteDeadline leaves the deadline to a writeBehind, whose writes outlast those of its caller.
+func (c *batchingConn) SetWriteDeadline(deadline time.Time) error {
+	if c.behind.Load() != nil {
+		return nil
+	}
+	return c.Conn.SetWriteDeadline(deadline)
 }
 
 func (c *batchingConn) startBatch() {
