@@ -73,8 +73,9 @@ measure_builds() {
 measure_load() {
   local arguments
   for arguments in "$@"; do
+    echo "$system $arguments"
     # shellcheck disable=SC2086
-    echo "$system ${arguments% *} $(cacheload $arguments "${urls[@]}")"
+    cacheload $arguments "${urls[@]}"
   done
 }
 

@@ -28,6 +28,7 @@ import (
 var (
 	instance    = flag.String("instance", "load", "instance name")
 	duration    = flag.Duration("duration", 10*time.Second, "time to measure")
+	periodCount = flag.Int("periods", 1, "consecutive measurements of find, since a cluster adapts its shards to the load")
 	concurrency = flag.Int("concurrency", 48, "calls in progress")
 	sharedCount = flag.Int("share", 1, "calls in progress on each connection")
 	blobCount   = flag.Int("blobs", 100_000, "blobs that find and read store first")
@@ -92,7 +93,11 @@ func runLoad(ctx context.Context, workload string, urls []string) error {
 		if workload == "read" {
 			return l.measureCalls(ctx, workload, 1, l.readBlob)
 		}
-		return l.measureCalls(ctx, workload, *batchLength, l.findBlobs)
+		var err error
+		for period := 0; period < *periodCount && err == nil; period++ {
+			err = l.measureCalls(ctx, workload, *batchLength, l.findBlobs)
+		}
+		return err
 	}
 	return fmt.Errorf("workload %q is not find, write or read", workload)
 }
