@@ -16,10 +16,11 @@ import (
 const (
 	// maxHTTP2FrameSize is the protocol's default. A connection keeps a buffer of its largest frame, even
 	// while it is idle.
-	maxHTTP2FrameSize = 16 << 10
-	// http2ConnectionWindowSize lets the uploads of a connection continue while 31 others wait with full windows, as they
-	// do for a claim. Admission accounts for the window of each stream.
-	http2ConnectionWindowSize = 32 * api.HTTP2WindowSize
+	maxHTTP2FrameSize   = 16 << 10
+	maxHTTP2StreamCount = 250
+	// http2ConnectionWindowSize lets an upload continue while all others of its connection wait with full windows, for memory
+	// or for its claim. Admission accounts for the window of each stream.
+	http2ConnectionWindowSize = maxHTTP2StreamCount * api.HTTP2WindowSize
 )
 
 // clientServer is the server of the client port.
@@ -61,6 +62,7 @@ func newClientServer(
 		MaxHeaderBytes:    maxHeaderBytes,
 		HTTP2: &http.HTTP2Config{
 			WriteByteTimeout:              api.BodyStallTimeout,
+			MaxConcurrentStreams:          maxHTTP2StreamCount,
 			MaxReadFrameSize:              maxHTTP2FrameSize,
 			MaxReceiveBufferPerConnection: http2ConnectionWindowSize,
 			MaxReceiveBufferPerStream:     api.HTTP2WindowSize,

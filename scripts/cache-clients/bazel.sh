@@ -124,6 +124,23 @@ test_bazel() {
   expect_failure bazel build --remote_instance_name=other :program 2>&1 | grep PERMISSION_DENIED
 }
 
+# Bazel starts all uploads of an action at once. These need more memory than a node has.
+test_bazel_large_directory() {
+  create_bazel_workspace
+  trap 'bazel shutdown' EXIT
+  use_grpc_cache "${endpoints[2]#http://}" cache/large "$(create_token cache/large/ | tr : .)"
+  cat >>BUILD <<'EOF'
+run(name = "large", command = "mkdir -p $OUTPUT && head -c 800M /dev/urandom | split -a 3 -b 1300K - $OUTPUT/", is_directory = True)
+EOF
+  build_with_bazel '1 local' :large
+  cat bazel-bin/large/* | cksum >../expected
+  bazel clean
+  build_with_bazel '1 remote cache hit' :large
+  cat bazel-bin/large/* | cksum | cmp - ../expected
+  bazel clean
+  dedupvol rm -r cache/large/
+}
+
 # start_load_balancer PORT passes TCP connections to the nodes that accept them. It sets balancer_pid.
 start_load_balancer() {
   local servers

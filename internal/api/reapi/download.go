@@ -51,10 +51,6 @@ func (c *call) sendBlob(ctx context.Context, request *bytestream.ReadRequest) er
 }
 
 func (c *call) copyRange(ctx context.Context, output *chunkSender, blob resource, selected volume.Range) error {
-	memory := admission.NewReservation(ctx)
-	if err := memory.Grow(ctx, chunkCopyCount*min(selected.Length, maxChunkSize)); err != nil {
-		return err
-	}
 	_, body, err := c.session.Get(ctx, blob.getPath(), func(file core.File) (volume.Range, error) {
 		if !blob.isContentOf(&file) {
 			return selected, core.ErrNotFound
@@ -67,6 +63,11 @@ func (c *call) copyRange(ctx context.Context, output *chunkSender, blob resource
 		return err
 	}
 	defer body.Close()
+	// This follows Get, so that a download holds nothing while it waits for the memory of its blocks.
+	memory := admission.NewReservation(ctx)
+	if err := memory.Grow(ctx, chunkCopyCount*min(selected.Length, maxChunkSize)); err != nil {
+		return err
+	}
 	if frames, mayBeFramed := body.(volume.FrameReader); mayBeFramed {
 		_, isFramed := frames.DescribeFrames()
 		output.compresses = output.compresses && !isFramed

@@ -7,6 +7,7 @@ package reapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/access"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
@@ -35,6 +37,8 @@ type method struct {
 	// operation is the label in metrics and logs.
 	operation string
 	isWrite   bool
+	// isTransfer means that a client makes one call for each blob.
+	isTransfer bool
 	// isClientStream means that the request has any number of messages.
 	isClientStream bool
 	serve          func(*call, context.Context) error
@@ -62,8 +66,12 @@ var methods = map[string]method{
 	remote.ContentAddressableStorage_GetTree_FullMethodName: {
 		operation: "get_tree", serve: adaptServerStream((*call).sendTree),
 	},
-	byteStreamService + "Read":             {operation: "read", serve: adaptServerStream((*call).sendBlob)},
-	byteStreamService + "Write":            {operation: "write", isWrite: true, isClientStream: true, serve: (*call).receiveBlob},
+	byteStreamService + "Read": {
+		operation: "read", isTransfer: true, serve: adaptServerStream((*call).sendBlob),
+	},
+	byteStreamService + "Write": {
+		operation: "write", isWrite: true, isTransfer: true, isClientStream: true, serve: (*call).receiveBlob,
+	},
 	byteStreamService + "QueryWriteStatus": {operation: "query_write_status", serve: adaptUnary((*call).queryWriteStatus)},
 }
 
@@ -74,8 +82,9 @@ func IsCall(r *http.Request) bool {
 }
 
 type handler struct {
-	gate   *access.Gate
-	server *grpc.Server
+	gate     *access.Gate
+	server   *grpc.Server
+	refusals *refusalQueue
 }
 
 type callKey struct{}
@@ -86,7 +95,7 @@ func NewHandler(gate *access.Gate) http.Handler {
 	dispatchCall := func(_ any, stream grpc.ServerStream) error {
 		return stream.Context().Value(callKey{}).(*call).run(stream)
 	}
-	return handler{gate: gate, server: grpc.NewServer(
+	return handler{gate: gate, refusals: newRefusalQueue(), server: grpc.NewServer(
 		grpc.UnknownServiceHandler(dispatchCall), grpc.ForceServerCodecV2(codec{}), grpc.MaxRecvMsgSize(maxMessageSize),
 	)}
 }
@@ -106,8 +115,17 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		current.body = newMeteredBody(w, r, selected.isClientStream)
 		request.Body = current.body
 	}
+	isTransfer := selected.isTransfer && (current.err == nil || errors.Is(current.err, core.ErrOverloaded))
+	if isTransfer {
+		h.refusals.beginTransfer()
+	}
 	h.server.ServeHTTP(&bufferedResponse{ResponseWriter: w}, request)
 	current.finish()
+	if isTransfer { // The status is sent only when this function returns.
+		_ = r.Body.Close() // It never fails in HTTP/2.
+		admission.FinishRequest(r.Context())
+		h.refusals.endTransfer(r.Context(), errors.Is(current.err, core.ErrOverloaded))
+	}
 }
 
 // bufferedResponse does not flush. No client of these methods waits for one message before it lets the server send the

@@ -62,7 +62,7 @@ func startHarness(t *testing.T, options ...nodetest.Option) *harness {
 		}))
 		server.Config.Protocols = &http.Protocols{}
 		server.Config.Protocols.SetUnencryptedHTTP2(true)
-		server.Config.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerConnection: 32 << 20}
+		server.Config.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerConnection: 250 << 20}
 		server.Start()
 		t.Cleanup(server.Close)
 		h.urls, h.registries = append(h.urls, server.URL), append(h.registries, registry)

@@ -146,6 +146,13 @@ func (r *Request) Finish() {
 	r.isFinished = true
 }
 
+// FinishRequest calls Finish for the request in ctx, before its response is complete.
+func FinishRequest(ctx context.Context) {
+	if r := getRequest(ctx); r != nil {
+		r.Finish()
+	}
+}
+
 // The remaining methods require controller.mu.
 
 // joinAccount does nothing if the request has an account.
