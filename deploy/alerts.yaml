@@ -95,8 +95,8 @@ groups:
           action: Repair is automatic. Check the disk, and drain the node if this repeats.
       - alert: DedupvolRequestsFailing
         expr: >-
-          sum by (job) (rate(dedupvol_http_requests_total{front_end=~"native|s3|oci", status=~"5..|429"}[5m]))
-          / sum by (job) (rate(dedupvol_http_requests_total{front_end=~"native|s3|oci"}[5m])) > 0.01
+          sum by (job) (rate(dedupvol_http_requests_total{front_end=~"native|s3|oci|reapi", status=~"5..|429"}[5m]))
+          / sum by (job) (rate(dedupvol_http_requests_total{front_end=~"native|s3|oci|reapi"}[5m])) > 0.01
         for: 5m
         labels: {severity: critical}
         annotations:
