@@ -29,7 +29,8 @@ func TestNothingExpiresBetweenAForcedRecoveryAndItsResume(t *testing.T) {
 		trashPolicy := core.Policy{Prefix: "trashed", TrashAge: age}
 		require.NoError(t, survivor.Control.UpdatePolicy(t.Context(), control.TrashPart, trashPolicy))
 		time.Sleep(15 * time.Second) // The namespace adopts the trash.
-		saveInOrder(t, survivor, "aged", "trashed")
+		saveInOrder(t, survivor, "aged", "trashed", "sized/old")
+		setRule(t, survivor, core.Policy{Prefix: "sized/", MaxBytes: 1})
 		require.NoError(t, survivor.Volume.Delete(t.Context(), volume.DeleteRequest{Path: "trashed"}))
 		time.Sleep(time.Second)
 
@@ -38,7 +39,10 @@ func TestNothingExpiresBetweenAForcedRecoveryAndItsResume(t *testing.T) {
 		}
 		_, err := survivor.ForceRecovery(t.Context(), lost)
 		require.NoError(t, err)
-		time.Sleep(2 * age)
+		time.Sleep(age)
+		saveInOrder(t, survivor, "sized/new")
+		time.Sleep(age)
+		require.Equal(t, 2, countPaths(t, survivor, "sized/"))
 		require.Equal(t, 1, countPaths(t, survivor, "aged"))
 		_, err = survivor.Volume.StatTrashed(t.Context(), "trashed", core.RefID{})
 		require.NoError(t, err)
@@ -46,6 +50,7 @@ func TestNothingExpiresBetweenAForcedRecoveryAndItsResume(t *testing.T) {
 		require.NoError(t, survivor.ResumeReclamation(t.Context()))
 		time.Sleep(30 * time.Second)
 		require.Zero(t, countPaths(t, survivor, "aged"))
+		require.Equal(t, []core.Path{"sized/new"}, listPaths(t, survivor, "sized/"))
 		_, err = survivor.Volume.StatTrashed(t.Context(), "trashed", core.RefID{})
 		require.ErrorIs(t, err, core.ErrNotFound)
 	})
