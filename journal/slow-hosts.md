@@ -113,3 +113,17 @@ the repetitions.
 On 400 hosts the doubling delay left 142 elections a minute at a steady peak, after 25 verdicts. Which resource gives those verdicts, how long do its slow periods last, and does a handover
 pay for itself in that time? One machine has no neighbors that differ between nodes. So 96 hosts on 24 VMs run the design peak with a build that logs every sample, which we replay against other rules. The
 same run logs the rounds of the watermark, to show why it times out and why `status` reports `cleanup_failing` after a fill.
+
+Its 33,273 samples of the processor had 70 runs of starved ones, and eight of those lasted three samples or more, the longest seven. Their excesses added up to at most 53 ms. All nine verdicts were on two VMs, and
+ended within 40 s. **They covered only 13% of the excess lateness,** because the bursts were over by then. They caused about 30 handovers in the last 150 s, and as many back, of 69 elections.
+
+| Rule, replayed | Verdicts |
+|---|---|
+| Processor: three starved samples in a row | 8 |
+| Their excesses must also add up to 25; 50; **100 ms** | 6; 1; 0 |
+
+The one verdict on the network was a starved VM too: stolen time does not show in the wait of a goroutine. Discounting the lateness of the timers beyond 1 ms lowers the highest score, of which a verdict needs 10, to 9 with a factor
+of 2, to **7 with 4**, and to 6 with 8. Without that 1 ms, the timers' resolution would hide the slow disks and networks above.
+
+A host that stays 10 ms late now gets its verdict after 10 s instead of 3. `scripts/starved-host.sh` shows that a severe starvation is found no later: after 8.6, 8.5 and 8.1 s, against 12.0, 9.3 and 9.7, in alternating runs on an idle
+32-core VM. Both are slow, because 20 timers then took about 3 s. A sample now ends after one second.

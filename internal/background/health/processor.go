@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A sample of the processor consists of wakeCount timers, which together last for sampleInterval.
+	// A sample of the processor consists of up to wakeCount timers, which together last for sampleInterval.
 	wakeCount = 20
 	// minActiveCPUTime is the processor time in one sampleInterval below which a process takes no sample.
 	minActiveCPUTime = 10 * time.Millisecond
@@ -33,12 +33,15 @@ func (m *ProcessorMeter) TakeSample(ctx context.Context, isRequired bool) (taken
 	start, startCPUTime, isSampled := time.Now(), m.MeasureCPUTime(), m.isActive || isRequired
 	if isSampled {
 		taken.ProbeDuration = math.MaxInt64
-		for range wakeCount {
+		// A starved process would need several intervals for all timers.
+		var totalLateness, timerCount time.Duration
+		for ; timerCount < wakeCount && time.Since(start) < sampleInterval; timerCount++ {
 			due := time.Now().Add(sampleInterval / wakeCount)
 			core.Sleep(ctx, time.Until(due))
-			taken.Lateness += max(time.Since(due), 0) / wakeCount
+			totalLateness += max(time.Since(due), 0)
 			taken.ProbeDuration = min(taken.ProbeDuration, m.timeProbe())
 		}
+		taken.Lateness = totalLateness / max(timerCount, 1)
 	} else {
 		core.Sleep(ctx, core.ComputeTickDelay(sampleInterval))
 	}
