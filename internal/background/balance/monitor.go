@@ -254,7 +254,7 @@ func (b *Balancer) directTasks(shards []*trackedShard, planned relief) {
 		summary, kind, rate := b.getSummary(), tracked.descriptor.Kind, tracked.getRate()
 		splitRate := b.config.computeSplitRate(summary.shardCounts[kind], summary.hostCount)
 		sent := directive{end: tracked.descriptor.End, isBusy: isBusyRate(rate, splitRate), successor: planned.successors[index]}
-		needsSplit := rate >= splitRate || planned.splits[index] && rate >= minSplitRateFraction*b.config.SplitRate
+		needsSplit := rate >= splitRate || planned.splits[index] && rate >= b.config.computeHotSplitRate(kind)
 		hasSpareHosts := summary.busyCounts[kind] < summary.hostCount
 		if needsSplit && sent.successor == 0 && hasSpareHosts {
 			sent.splitKeys = tracked.keys.chooseSplitKeys(&tracked.descriptor, minPartRateFraction*b.config.SplitRate/rate,

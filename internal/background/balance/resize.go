@@ -28,6 +28,15 @@ const (
 	maxPartCount = 8
 )
 
+// computeHotSplitRate returns the lowest rate at which a hot node splits a shard of kind. While most nodes lead nothing,
+// every index leader is hot, and a batch of files would call both halves. See journal/scattered-batches.md.
+func (t *Thresholds) computeHotSplitRate(kind shard.Kind) float64 {
+	if kind == shard.Index {
+		return t.SplitRate / 2
+	}
+	return minSplitRateFraction * t.SplitRate
+}
+
 // ListInitialSplitKeys returns the shard boundaries of a new cluster. Merges keep them.
 func ListInitialSplitKeys() map[shard.Kind][]shard.Key {
 	var keys []shard.Key

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
@@ -48,5 +49,17 @@ func TestOverlappingRequestsForScatteredKeysShareEntries(t *testing.T) {
 				require.Equal(c, test.expectedLongestWait, slices.Max(waits))
 			})
 		})
+	}
+}
+
+func TestScatteredKeysOfOneRequestCountAsLessLoad(t *testing.T) {
+	for _, test := range []struct {
+		hasScatteredKeys        bool
+		keyCount, expectedCount int
+	}{{false, 9, 9}, {true, 1, 1}, {true, 4, 1}, {true, 9, 3}} {
+		r := &replica{machine: newCounterMachine(nil)}
+		r.machine.HasScatteredKeys = test.hasScatteredKeys
+		r.recordLoad(make([]routing.Operation, test.keyCount))
+		require.EqualValues(t, test.expectedCount, (&Leader{replica: r}).TakeLoadSample().OperationCount, test)
 	}
 }

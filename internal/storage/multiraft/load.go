@@ -9,8 +9,13 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// maxSampledKeys bounds LoadSample.Keys.
-const maxSampledKeys = 512
+const (
+	// maxSampledKeys bounds LoadSample.Keys.
+	maxSampledKeys = 512
+	// With HostedMachine.HasScatteredKeys, a request counts as one operation for each scatteredKeysPerOperation keys. The
+	// request itself costs as much as those, and a split would send it to both halves.
+	scatteredKeysPerOperation = 4
+)
 
 // LoadSample describes the operations that a replica has served as the leader in one period.
 type LoadSample struct {

@@ -123,7 +123,11 @@ func (r *replica) executeCommands(ctx context.Context, submitted *submission) bo
 }
 
 func (r *replica) recordLoad(operations []routing.Operation) {
-	r.load.recordRequest(operations[rand.IntN(len(operations))].Key, len(operations))
+	count := len(operations)
+	if r.machine.HasScatteredKeys {
+		count = (count + scatteredKeysPerOperation - 1) / scatteredKeysPerOperation
+	}
+	r.load.recordRequest(operations[rand.IntN(len(operations))].Key, count)
 	if r.machine.Handlers[operations[0].Code].AllowsFollowerReads {
 		r.load.recordReads(len(operations), 0)
 	}
