@@ -7,7 +7,8 @@ import (
 
 // lookupBarrier holds the probes and seals of a batch while its other saves ask the index. Each index shard answers at
 // its own time, and each answer would otherwise start its own calls to the hosts, and then its own link. A late shard
-// delays the others by one suspicion delay. See journal/batched-saves.md. The zero value is safe for concurrent use.
+// delays the others by one suspicion delay, and in a slow cluster until a follower can have answered for it.
+// See journal/batched-saves.md. The zero value is safe for concurrent use.
 type lookupBarrier struct {
 	mu sync.Mutex
 	// asking has the saves whose current step asks the index.
@@ -52,7 +53,8 @@ func (b *lookupBarrier) appendPassed(passed []*save, v *Volume, saves []*save) [
 		return append(passed, b.takeHeldLocked()...)
 	}
 	if len(b.held) > 0 && b.timer == nil {
-		b.timer = time.AfterFunc(v.config.Router.Endpoint().Silence().GetSuspicionDelay(), func() {
+		silence := v.config.Router.Endpoint().Silence()
+		b.timer = time.AfterFunc(silence.GetSuspicionDelay()+silence.GetExcessDelay(), func() {
 			b.mu.Lock()
 			held := b.takeHeldLocked()
 			b.mu.Unlock()

@@ -14,6 +14,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/probe"
 	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
 // lookupStaggerer delays each lookup by stagger more than the last, and counts the probes.
@@ -32,8 +33,16 @@ func (s *lookupStaggerer) Call(ctx context.Context, address string, request []by
 	return s.Transport.Call(ctx, address, request)
 }
 
+// simulateSlowCalls delays all frames, and gives the node at index the suspicion delay of a saturated cluster.
+func (c testCluster) simulateSlowCalls(index int, frameDelay time.Duration) {
+	c.Network.SetFaults(rpctest.Faults{MinDelay: frameDelay})
+	for range 1000 {
+		c.Nodes[index].Endpoint.Silence().RecordCallLatency(time.Second)
+	}
+}
+
 // runStaggeredBatch has node 3 link a batch of duplicates, and calls test while that runs.
-func runStaggeredBatch(t *testing.T, stagger time.Duration, test func(c testCluster, s *lookupStaggerer)) {
+func runStaggeredBatch(t *testing.T, stagger time.Duration, hasSlowCalls bool, test func(c testCluster, s *lookupStaggerer)) {
 	staggerer := &lookupStaggerer{stagger: stagger}
 	runCluster(t, func(c testCluster) {
 		c.WaitForBalancedLeaders()
@@ -43,6 +52,9 @@ func runStaggeredBatch(t *testing.T, stagger time.Duration, test func(c testClus
 		time.Sleep(2 * time.Second)
 		staggerer.lookupCount.Store(0)
 		staggerer.probeCount.Store(0)
+		if hasSlowCalls {
+			c.simulateSlowCalls(3, 5*time.Millisecond)
+		}
 		outcomes := make(chan []volume.SaveOutcome, 1)
 		go func() { outcomes <- c.getVolume(3).LinkAll(c.Context(), listLinks(duplicates)) }()
 		test(c, staggerer)
@@ -56,15 +68,17 @@ func runStaggeredBatch(t *testing.T, stagger time.Duration, test func(c testClus
 }
 
 func TestBatchProbesEachHostOnceAfterAllItsLookups(t *testing.T) {
-	runStaggeredBatch(t, time.Millisecond, func(c testCluster, s *lookupStaggerer) {
-		time.Sleep(10 * time.Millisecond)
-		require.Greater(c, s.lookupCount.Load(), int64(1))
-		require.LessOrEqual(c, s.probeCount.Load(), int64(len(c.Nodes)-1))
-	})
+	for stagger, hasSlowCalls := range map[time.Duration]bool{time.Millisecond: false, 60 * time.Millisecond: true} {
+		runStaggeredBatch(t, stagger, hasSlowCalls, func(c testCluster, s *lookupStaggerer) {
+			time.Sleep(10 * stagger)
+			require.Greater(c, s.lookupCount.Load(), int64(1))
+			require.LessOrEqual(c, s.probeCount.Load(), int64(len(c.Nodes)-1))
+		})
+	}
 }
 
 func TestLateLookupDelaysItsBatchBySuspicionDelay(t *testing.T) {
-	runStaggeredBatch(t, time.Second, func(c testCluster, _ *lookupStaggerer) {
+	runStaggeredBatch(t, time.Second, false, func(c testCluster, _ *lookupStaggerer) {
 		time.Sleep(rpc.SuspicionDelay + time.Millisecond)
 		listing, err := c.getVolume(0).List(c.Context(), core.ListRequest{Prefix: "b/"})
 		require.NoError(c, err)

@@ -151,10 +151,19 @@ func TestSmallDuplicateDoesNotWaitForAThirdHost(t *testing.T) {
 }
 
 func TestBatchOfSmallDuplicatesWithTheMarginReadsNoBlob(t *testing.T) {
+	t.Run("fast calls", func(t *testing.T) { requireBatchWithoutReads(t, func(redundantContent) {}) })
+	t.Run("slow calls", func(t *testing.T) {
+		requireBatchWithoutReads(t, func(c redundantContent) { c.simulateSlowCalls(c.coordinator, 30*time.Millisecond) })
+	})
+}
+
+func requireBatchWithoutReads(t *testing.T, prepare func(c redundantContent)) {
 	runWithMargin(t, 4, 16<<10, func(c redundantContent) {
+		prepare(c)
 		links := make([]volume.LinkRequest, 64)
 		for position := range links {
 			links[position] = newLink(core.Path(fmt.Sprint("new/", position)), c.data)
+			links[position].CanUpload = true // A copy has no bytes to discard, and hashes nothing.
 		}
 		c.requireSaved(c.getVolume(c.coordinator).LinkAll(c.Context(), links))
 		synctest.Wait()

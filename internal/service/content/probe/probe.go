@@ -19,6 +19,8 @@ const (
 	ProbeRetryInterval = 500 * time.Millisecond
 	// probeTimeout bounds the wait for a host once the content is readable without it.
 	probeTimeout = 3 * ProbeRetryInterval
+	// batchLatencyFactor sets round.batchDelay, to at most 260 ms. A batch waits for the slowest of many hosts.
+	batchLatencyFactor = 2
 	// copyDurationPerMiB estimates the cost of replacing a blob.
 	copyDurationPerMiB = 10 * time.Millisecond
 	// SilenceTimeout bounds the wait for hosts of which too few answer.
@@ -53,6 +55,9 @@ type round struct {
 	verification      Verification
 	// waited counts ticks, which keeps a pause of this node from being attributed to its peers.
 	waited time.Duration
+	// batchDelay is the value of waited before which no host of a large batch is late. It is zero while calls are fast.
+	// In a slow cluster, each batch would otherwise ask its hosts again, have them hash, and link in several calls.
+	batchDelay time.Duration
 	// answers has room for two answers per blob: its presence and its verdict.
 	answers chan probeAnswer
 	// finished holds the positions in probes that are not yet yielded.
@@ -73,7 +78,7 @@ func (p *Prober) Probe(ctx context.Context, content core.Content, requiredHostCo
 //
 // A content is finished once the loss of its Present blobs would take the failure of requiredHostCount hosts, or all
 // have answered or failed, or it is readable and the rest stay silent, or ctx ends. ProbeAll yields each content once,
-// as its position and its result: all of them together, unless some take longer than rpc.SuspicionDelay.
+// as its position and its result: all of them together, unless some take longer than rpc.SuspicionDelay and round.batchDelay.
 func (p *Prober) ProbeAll(
 	ctx context.Context, contents []core.Content, requiredHostCount int,
 ) iter.Seq2[[]int, []redundancy.ProbeResult] {
@@ -112,7 +117,7 @@ func (p *Prober) VerifyAll(
 			case <-ticker.C:
 				r.waited += rpc.SuspicionDelay
 				r.handleTick()
-				if len(r.finished) > 0 && !yield(r.takeFinished()) {
+				if len(r.finished) > 0 && r.waited >= r.batchDelay && !yield(r.takeFinished()) {
 					return
 				}
 			}
@@ -127,6 +132,9 @@ func (p *Prober) newRound(contents []core.Content, requiredHostCount int, verifi
 	r := &round{
 		Prober: p, probes: make([]contentProbe, len(contents)),
 		requiredHostCount: requiredHostCount, verification: verification, pendingCount: len(contents),
+	}
+	if len(contents) > maxEagerHashCount {
+		r.batchDelay = batchLatencyFactor * p.Endpoint.Silence().GetExcessDelay()
 	}
 	blobCount := 0
 	for position, content := range contents {
