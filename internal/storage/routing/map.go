@@ -38,6 +38,7 @@ type route struct {
 	leaderTime     atomic.Pointer[WriteTime]
 	followerReads  followerReads
 	witnessHistory witnessHistory
+	relayHistory   witnessHistory
 	window         window
 }
 
