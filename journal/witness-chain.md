@@ -12,7 +12,7 @@ design peak. Each call also took a goroutine at the router and a worker at the w
 | A call to each | 6 | Version 4 still uses it. |
 | A one-way message to each, which the connection's reader answers itself | 6 | Built. No goroutine wakes at a witness. |
 | **One message that visits them in turn** | 4 | Built and kept. The router wakes once. |
-| The leader as the end of the chain | 3 | Not built. The query would leave the router's calls, with their redirects and timeouts, and wait for all witnesses first. |
+| The leader as the end of the chain | 3 | [Built later, and removed](#the-leader-as-the-end-of-the-chain). |
 | The leader gathers reads for one ReadIndex round | 10, shared | Not built. By calculation, a wait of 2 ms would save under a fifth of the rounds, since few shards have two reads in that time. |
 
 "Send one message through the witnesses of a read" has the first three behind a switch, and "Keep only the chain of witnesses" removes it.
@@ -58,7 +58,7 @@ A temporary build counted the causes in `scripts/local-fleet.sh --shards 80`, wi
 Without delays, requests cause heartbeats only through a local leader, which one query in 400 has on 400 hosts. Periodic ticks explain about 0.02 of the 0.32 there. Late witnesses and late followers remain, and locally
 they caused about 38% and 52% of the other heartbeats, and active shards 10%. We infer the same causes for 400 hosts, where the p99 of a round trip was 52 ms, but did not count there.
 
-Neither is fixed, because both changes would alter failover, which needs its own measurement:
+We saw two remedies, and later [lengthened both waits](slow-cluster-backoff.md#three-further-waits) instead:
 
 - A witness gets only the suspicion delay, and a timeout makes about three queries use ReadIndex. The router could keep accepting the late reply while it repeats the query, and not count it as a failure.
 - One late follower makes its leader tick Raft, which sends heartbeats to all five. While the leader has its quorum, only the late one needs them.
@@ -66,3 +66,21 @@ Neither is fixed, because both changes would alter failover, which needs its own
 ## Checks
 
 The simulation finds a router that ignores its chain (`read-without-witnesses`) at seed 157. Package tests cover a repeated reply, a chain that ends early and a lost witness.
+
+## The leader as the end of the chain
+
+The witnesses can carry the query to the leader, which answers the router: five frames instead of six, and one wakeup of the router instead of two. "Relay a query through its witnesses to the leader"
+has that, for reads of up to 16 paths and six voters, and "Call the leader of a query directly again" removes it. The clusters of [return-path.md](return-path.md#result) compared them.
+
+| For a request, three runs | Call beside the chain | Relayed |
+|---|---|---|
+| 180 saves a second: frames | 12.9; 15.6; 14.5 | 12.5; 14.5; 14.0 |
+| CPU, ms | 4.07; 4.34; 4.06 | 4.29; 4.03; 4.13 |
+| p50 of a read, ms | 2.87; 3.04; 2.75 | 3.49; 3.04; 2.98 |
+| 520 saves a second, saturated: frames | 14.2; 13.3; 12.5 | 13.1; 11.9; 12.2 |
+| CPU, ms | 3.41; 2.94; 2.73 | 3.66; 2.47; 2.85 |
+
+It saves 0.3 to 1.4 frames, no packet without data, and no measurable time. Links that carry only one-way messages need keepalives, which took back 0.13 frames. A read has five hops in turn instead of four, and
+the router can no longer tell a late leader from a late witness, so it repeats the query to a leader that may be overloaded. We kept the call.
+
+We had priced a frame at 0.25 ms, by dividing a request's time by its frames and fsyncs. These runs differ by 3 frames and by less than 0.3 ms, so a further frame costs at most 0.1 ms.

@@ -186,7 +186,7 @@ func (s *Store) registerHandlers() {
 	messageMethod.Handle(s.endpoint, s.serveMessage)
 	routing.ExecuteMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveRequest))
 	routing.FollowerReadMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveFollowerRead))
-	routing.HandleWitnessChains(s.endpoint, s.reportWitnessTerm, s.group, s.serveRequest)
+	routing.HandleWitnessChains(s.endpoint, s.reportWitnessTerm)
 	reportMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveReport))
 	snapshotMethod.Handle(s.endpoint, func(ctx context.Context, header *snapshotHeader, stream *rpc.Stream) error {
 		if !s.group.Enter() {

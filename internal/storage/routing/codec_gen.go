@@ -939,8 +939,8 @@ func (z *TermReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WitnessChain) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Router.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Router")
@@ -966,24 +966,6 @@ func (z *WitnessChain) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Reports[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Reports", za0002)
-			return
-		}
-	}
-	if z.Request == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Request.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Request")
-			return
-		}
-	}
-	if z.Response == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Response.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Response")
 			return
 		}
 	}
@@ -1073,44 +1055,6 @@ func (z *WitnessChain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Request = nil
-		} else {
-			if z.Request == nil {
-				z.Request = new(Request)
-			}
-			bts, err = z.Request.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Request")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Response = nil
-		} else {
-			if z.Response == nil {
-				z.Response = new(Response)
-			}
-			bts, err = z.Response.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Response")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1132,16 +1076,6 @@ func (z *WitnessChain) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Reports {
 		s += z.Reports[za0002].Msgsize()
-	}
-	if z.Request == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Request.Msgsize()
-	}
-	if z.Response == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Response.Msgsize()
 	}
 	return
 }

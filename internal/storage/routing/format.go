@@ -114,7 +114,4 @@ type WitnessChain struct {
 	// Remaining lists the witnesses after the receiver.
 	Remaining []core.NodeID
 	Reports   []TermReport
-	// Request, if not nil, is for the last of Remaining, which is the leader. It replaces that by Response (relayed_query.go).
-	Request  *Request
-	Response *Response
 }

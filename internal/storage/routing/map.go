@@ -38,7 +38,6 @@ type route struct {
 	leaderTime     atomic.Pointer[WriteTime]
 	followerReads  followerReads
 	witnessHistory witnessHistory
-	relayHistory   witnessHistory
 	window         window
 }
 

@@ -206,17 +206,9 @@ func (r *Router) sendAttempt(
 	}
 	leader := target.getLeader()
 	sent.Suspect, calls[0].unreachable = calls[0].unreachable, 0
-	start := time.Now()
-	if sent.Suspect == 0 && r.canRelay(target, leader, calls) {
-		received, round, err := r.relayQuery(ctx, target, leader, sent)
-		if err != nil {
-			return calls, err
-		}
-		r.endpoint.Silence().RecordCallLatency(time.Since(start) * 2 / time.Duration(len(round.witnesses)+2))
-		return r.acceptResponse(target, leader, calls, received, round, start, maxDelay)
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	start := time.Now()
 	watchdog := time.AfterFunc(maxDelay+r.endpoint.Silence().GetSuspicionDelay(), func() {
 		defer cancel()
 		r.waitForLeaderChange(ctx, min(AttemptTimeout, time.Until(deadline)), watchedLeader{target, leader})
@@ -243,15 +235,6 @@ func (r *Router) sendAttempt(
 	}
 	if maxDelay == 0 {
 		r.endpoint.Silence().RecordCallLatency(time.Since(start))
-	}
-	return r.acceptResponse(target, leader, calls, received, round, start, maxDelay)
-}
-
-// acceptResponse ends sendAttempt.
-func (r *Router) acceptResponse(
-	target *route, leader core.NodeID, calls []*Call, received *Response, round *witnessRound, start time.Time, maxDelay time.Duration,
-) ([]*Call, error) {
-	if maxDelay == 0 {
 		target.window.recordAnswer(start, received.IsOverloaded, r.endpoint.CountMembers())
 		r.congestion.recordAnswer(received.IsOverloaded)
 	}

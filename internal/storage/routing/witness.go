@@ -95,12 +95,18 @@ func selectWitnesses(d *shard.Descriptor, leader core.NodeID, caller *rpc.Endpoi
 // startWitnessRound returns nil if the query must use ReadIndex. On the leader's node, that takes one
 // round trip too, and is shared by more queries.
 func (r *Router) startWitnessRound(ctx context.Context, target *route, leader core.NodeID) *witnessRound {
-	if leader == r.endpoint.Self() || target.witnessHistory.requiresReadIndex() {
+	self := r.endpoint.Self()
+	if leader == self || target.witnessHistory.requiresReadIndex() {
 		return nil
 	}
-	round, witnesses := r.newWitnessRound(ctx, target, leader)
+	witnesses := selectWitnesses(&target.descriptor, leader, r.endpoint)
+	round := &witnessRound{witnesses: witnesses, history: &target.witnessHistory, reports: make(chan *TermReport, len(witnesses))}
+	if len(witnesses) > 0 && witnesses[0].Node == self {
+		round.reports <- r.requestTerm(ctx, target, witnesses[0])
+		witnesses = witnesses[1:]
+	}
 	if len(witnesses) > 0 && r.endpoint.Versions().IsActive(core.Version5) {
-		round.chainID = r.chains.startChain(&target.descriptor, pendingChain{witnesses: witnesses, reports: round.reports}, 0, nil)
+		round.chainID = r.chains.startChain(&target.descriptor, witnesses, round.reports)
 		return round
 	}
 	for _, witness := range witnesses {
@@ -110,21 +116,6 @@ func (r *Router) startWitnessRound(ctx context.Context, target *route, leader co
 		}()
 	}
 	return round
-}
-
-// newWitnessRound adds the report of the router's own replica, and returns the other witnesses.
-func (r *Router) newWitnessRound(ctx context.Context, target *route, leader core.NodeID) (_ *witnessRound, remote []shard.Replica) {
-	witnesses := selectWitnesses(&target.descriptor, leader, r.endpoint)
-	round := &witnessRound{witnesses: witnesses, history: &target.witnessHistory, reports: make(chan *TermReport, len(witnesses))}
-	if len(witnesses) > 0 && witnesses[0].Node == r.endpoint.Self() {
-		round.reports <- r.requestTerm(ctx, target, witnesses[0])
-		witnesses = witnesses[1:]
-	}
-	return round, witnesses
-}
-
-func (r *Router) computeChainTimeout() time.Duration {
-	return rpc.SuspicionDelay + witnessLatencyFactor*r.endpoint.Silence().GetExcessDelay()
 }
 
 func (r *Router) requestTerm(ctx context.Context, target *route, witness shard.Replica) *TermReport {
@@ -143,7 +134,7 @@ func (r *Router) confirmTerm(round *witnessRound, leader *TermReport) (isConfirm
 	defer func() { round.history.recordRound(isConfirmed) }()
 	var timeout <-chan time.Time
 	if len(round.reports) < len(round.witnesses) {
-		timeout = time.After(r.computeChainTimeout())
+		timeout = time.After(rpc.SuspicionDelay + witnessLatencyFactor*r.endpoint.Silence().GetExcessDelay())
 	}
 	reports := append(make([]*TermReport, 0, 3), leader)
 	for range round.witnesses {

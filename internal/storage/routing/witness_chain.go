@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -21,26 +20,12 @@ var (
 )
 
 // HandleWitnessChains makes endpoint a witness. reportTerm must not block, and returns nil to end a chain early.
-// serve answers a relayed query on a goroutine of group.
-func HandleWitnessChains(
-	endpoint *rpc.Endpoint, reportTerm func(id shard.ID, generation uint64) *TermReport,
-	group *core.Group, serve func(context.Context, *Request) (*Response, error),
-) {
+func HandleWitnessChains(endpoint *rpc.Endpoint, reportTerm func(id shard.ID, generation uint64) *TermReport) {
 	witnessMessage.Handle(endpoint, func(_ rpc.Process, chain *WitnessChain) {
-		if chain.Request != nil && len(chain.Remaining) == 0 {
-			group.Go(func() {
-				core.GrowStack()
-				serveRelayedQuery(endpoint, chain, func(request *Request) *Response {
-					response, _ := serve(group.Context(), request) // The router's call then gets the error.
-					return response
-				})
-			})
-			return
-		}
 		if report := reportTerm(chain.Shard, chain.Generation); report != nil {
 			chain.Reports = append(chain.Reports, *report)
 		} else {
-			chain.Remaining, chain.Request = nil, nil
+			chain.Remaining = nil
 		}
 		forwardChain(endpoint, chain)
 	})
@@ -67,8 +52,6 @@ type chainTable struct {
 type pendingChain struct {
 	witnesses []shard.Replica
 	reports   chan<- *TermReport
-	// responses, if not nil, receives the answer to a relayed query, or nil.
-	responses chan<- *Response
 }
 
 func newChainTable(endpoint *rpc.Endpoint) *chainTable {
@@ -79,18 +62,15 @@ func newChainTable(endpoint *rpc.Endpoint) *chainTable {
 
 // startChain sends at most one value for each of witnesses to reports, which must have the capacity. The caller passes
 // the result to takeChain once it stops waiting.
-func (t *chainTable) startChain(d *shard.Descriptor, pending pendingChain, leader core.NodeID, relayed *Request) (id uint64) {
+func (t *chainTable) startChain(d *shard.Descriptor, witnesses []shard.Replica, reports chan<- *TermReport) (id uint64) {
 	// The ID proves that the reports were made after this call. It is random, because a reply can outlive the process.
 	id = rand.Uint64() | 1
 	t.mu.Lock()
-	t.pending[id] = pending
+	t.pending[id] = pendingChain{witnesses, reports}
 	t.mu.Unlock()
-	nodes := batching.Map(pending.witnesses, func(witness shard.Replica) core.NodeID { return witness.Node })
-	if relayed != nil {
-		nodes = append(nodes, leader)
-	}
 	forwardChain(t.endpoint, &WitnessChain{
-		Router: t.endpoint.Self(), ID: id, Shard: d.ID, Generation: d.Generation, Remaining: nodes, Request: relayed,
+		Router: t.endpoint.Self(), ID: id, Shard: d.ID, Generation: d.Generation,
+		Remaining: batching.Map(witnesses, func(witness shard.Replica) core.NodeID { return witness.Node }),
 	})
 	return id
 }
@@ -116,8 +96,5 @@ func (t *chainTable) serveReply(_ rpc.Process, reply *WitnessChain) {
 		} else {
 			chain.reports <- nil
 		}
-	}
-	if chain.responses != nil {
-		chain.responses <- reply.Response
 	}
 }

@@ -31,7 +31,7 @@ func TestChainCountsOnlyWithAReportFromEachWitness(t *testing.T) {
 			endpoint := rpc.NewEndpoint(10, nil, emptyMembership{}, core.NewEpochClock(0))
 			endpoint.Losses().AddNodes(test.lost)
 			chains, reports := newChainTable(endpoint), make(chan *TermReport, 2*len(witnesses))
-			reply := &WitnessChain{ID: chains.startChain(&shard.Descriptor{}, pendingChain{witnesses: witnesses, reports: reports}, 0, nil), Reports: test.reports}
+			reply := &WitnessChain{ID: chains.startChain(&shard.Descriptor{}, witnesses, reports), Reports: test.reports}
 			chains.serveReply(rpc.Process{}, reply)
 			chains.serveReply(rpc.Process{}, reply) // The network may repeat it.
 			require.Len(t, reports, len(witnesses))
