@@ -17,7 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
-// lookupStaggerer delays each lookup by stagger more than the last, and counts the probes.
+// lookupStaggerer delays each lookup but the first by stagger more than the last, and counts the probes.
 type lookupStaggerer struct {
 	rpc.Transport
 	stagger                 time.Duration
@@ -26,7 +26,7 @@ type lookupStaggerer struct {
 
 func (s *lookupStaggerer) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
 	if index.IsClaimRequest(request) {
-		core.Sleep(ctx, time.Duration(s.lookupCount.Add(1))*s.stagger)
+		core.Sleep(ctx, time.Duration(s.lookupCount.Add(1)-1)*s.stagger)
 	} else if probe.IsProbeRequest(request) {
 		s.probeCount.Add(1)
 	}
@@ -68,7 +68,7 @@ func runStaggeredBatch(t *testing.T, stagger time.Duration, hasSlowCalls bool, t
 }
 
 func TestBatchProbesEachHostOnceAfterAllItsLookups(t *testing.T) {
-	for stagger, hasSlowCalls := range map[time.Duration]bool{time.Millisecond: false, 60 * time.Millisecond: true} {
+	for stagger, hasSlowCalls := range map[time.Duration]bool{time.Millisecond: false, 80 * time.Millisecond: true} {
 		runStaggeredBatch(t, stagger, hasSlowCalls, func(c testCluster, s *lookupStaggerer) {
 			time.Sleep(10 * stagger)
 			require.Greater(c, s.lookupCount.Load(), int64(1))
