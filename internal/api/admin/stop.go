@@ -14,6 +14,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 )
 
 const (
@@ -38,7 +39,9 @@ func (h *Handler) checkStop(r *http.Request) (any, error) {
 		cancel()
 		_ = delivery.Wait() // A shard without a quorum is the answer.
 	}()
-	delivery.Go(func() error { return namespace.Acquisitions.WaitForDelivery(ctx, h.config.Router, acquisitionTimeout) })
+	delivery.Go(func() error {
+		return namespace.Acquisitions.WaitForDelivery(ctx, h.config.Router, acquisitionTimeout, h.selectMissingAcquisitions)
+	})
 	survey := h.config.Control.CollectSurvey(r.Context())
 	status := h.buildStatus(survey)
 	check := schema.StopCheck{
@@ -87,6 +90,20 @@ func (h *Handler) checkStop(r *http.Request) (any, error) {
 	}
 	check.IsOK, check.ReadEntryCount = len(effect.Unreadable) == 0, effect.ReadEntryCount
 	return check, nil
+}
+
+// selectMissingAcquisitions returns those of rows whose refs the index lacks, or all if it does not answer.
+func (h *Handler) selectMissingAcquisitions(
+	ctx context.Context, rows []fsm.Record[namespace.Acquisition],
+) []fsm.Record[namespace.Acquisition] {
+	refs := make([]index.Ref, len(rows))
+	for position, row := range rows {
+		refs[position] = index.Ref{Fingerprint: row.Value.Content.Fingerprint, ID: row.ID, Path: core.Path(row.Key)}
+	}
+	missing, err := index.NewClient(h.config.Router).FindMissingRefs(ctx, refs)
+	return slices.DeleteFunc(rows, func(row fsm.Record[namespace.Acquisition]) bool {
+		return err == nil && !slices.ContainsFunc(missing, func(ref index.Ref) bool { return ref.ID == row.ID })
+	})
 }
 
 // describeImpairment returns a schema.ImpairedHost.State, or "" for a healthy or removed node.

@@ -3,6 +3,7 @@ package fsm
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,22 +21,28 @@ type undeliveredRows struct {
 	ranges []shard.Descriptor
 }
 
+// PendingSelector returns those of rows that their receivers are not known to have.
+type PendingSelector[Payload any] func(ctx context.Context, rows []Record[Payload]) []Record[Payload]
+
 // WaitForDelivery returns nil once the rows that were in the outbox of any shard at the call are gone. It scans all shards
-// once, and then for up to timeout only the ranges that still have such rows.
-func (o Outbox[Payload]) WaitForDelivery(ctx context.Context, router *routing.Router, timeout time.Duration) error {
-	rows, err := o.scanRanges(ctx, router, undeliveredRows{ranges: router.Map().ListRanges(o.kind)})
+// once, and then for up to timeout only the ranges that still have such rows. A row outlasts its delivery by the gathering of
+// its acknowledgement, so it also counts as gone if selectPending omits it.
+func (o Outbox[Payload]) WaitForDelivery(
+	ctx context.Context, router *routing.Router, timeout time.Duration, selectPending PendingSelector[Payload],
+) error {
+	rows, err := o.scanRanges(ctx, router, undeliveredRows{ranges: router.Map().ListRanges(o.kind)}, selectPending)
 	for deadline := time.Now().Add(timeout); err == nil && len(rows.ids) > 0; {
 		if time.Now().After(deadline) || !core.Sleep(ctx, deliveryPollInterval) {
 			return fmt.Errorf("%w: %d outbox rows are undelivered", core.ErrUnavailable, len(rows.ids))
 		}
-		rows, err = o.scanRanges(ctx, router, rows)
+		rows, err = o.scanRanges(ctx, router, rows, selectPending)
 	}
 	return err
 }
 
 // scanRanges reads awaited.ranges in parallel. Unless awaited.ids is nil, it returns only rows that are in it.
 func (o Outbox[Payload]) scanRanges(
-	ctx context.Context, router *routing.Router, awaited undeliveredRows,
+	ctx context.Context, router *routing.Router, awaited undeliveredRows, selectPending PendingSelector[Payload],
 ) (undeliveredRows, error) {
 	bounds, idsByRange := GetSpan(&shard.Descriptor{Kind: o.kind}, o.Table, 0), make([][][16]byte, len(awaited.ranges))
 	scans, ctx := errgroup.WithContext(ctx)
@@ -46,10 +53,11 @@ func (o Outbox[Payload]) scanRanges(
 				if err != nil {
 					return err
 				}
-				for _, record := range records {
-					if awaited.ids == nil || awaited.ids[record.ID] {
-						idsByRange[position] = append(idsByRange[position], record.ID)
-					}
+				records = slices.DeleteFunc(records, func(record Record[Payload]) bool {
+					return awaited.ids != nil && !awaited.ids[record.ID]
+				})
+				for _, record := range selectPending(ctx, records) {
+					idsByRange[position] = append(idsByRange[position], record.ID)
 				}
 			}
 			return nil

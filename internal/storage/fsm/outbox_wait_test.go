@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,7 +31,8 @@ func TestWaitForDeliveryRescansOnlyTheRangesWithEarlierRows(t *testing.T) {
 				}
 				return page
 			})
-		require.NoError(t, outbox.WaitForDelivery(t.Context(), router, 10*time.Second))
+		selectAll := func(_ context.Context, rows []Record[core.RefID]) []Record[core.RefID] { return rows }
+		require.NoError(t, outbox.WaitForDelivery(t.Context(), router, 10*time.Second, selectAll))
 		t.Log("duration:", time.Since(start))
 		require.GreaterOrEqual(t, time.Since(start), deliveryDelay)
 		require.Less(t, time.Since(start), deliveryDelay+4*shardstub.RoundTripTime)
@@ -38,6 +40,8 @@ func TestWaitForDeliveryRescansOnlyTheRangesWithEarlierRows(t *testing.T) {
 		for id, callCount := range callCounts {
 			require.Equal(t, id == busyShard, callCount > 1, "shard %d", id)
 		}
-		require.ErrorIs(t, outbox.WaitForDelivery(t.Context(), router, time.Second), core.ErrUnavailable)
+		require.ErrorIs(t, outbox.WaitForDelivery(t.Context(), router, time.Second, selectAll), core.ErrUnavailable)
+		selectNone := func(context.Context, []Record[core.RefID]) []Record[core.RefID] { return nil }
+		require.NoError(t, outbox.WaitForDelivery(t.Context(), router, time.Second, selectNone))
 	})
 }
