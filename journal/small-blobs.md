@@ -44,3 +44,17 @@ The likely cause is that the kernel charges a whole large folio each time it is 
 
 `TestCrashBeforeEveryWrite` recovers a power-loss image taken before each file operation. Each of ten
 syncs in seal, delete and compaction was removed in turn, and the test failed all ten times.
+
+## The zeros in a cluster
+
+The goal is 6 disk bytes for a new byte. The commit "Append small blobs without zeros ahead" removes the zeros, and "Write zeros ahead of small blobs again" restores them. Two clusters ran
+`scripts/local-fleet.sh --shards 46 --rate 50` side by side on 4 cores of a busy machine, three times, on ext4 without a journal.
+
+| | With zeros | Without |
+|---|---|---|
+| Disk bytes for a new byte | 10.5; 11.0; 10.0 | 7.9; 9.1; 8.6 |
+| Segments, kB for a request | 18.4; 17.5; 17.7 | 13.2; 10.4; 12.0 |
+| Logs, kB for a request | 17.6; 16.7; 16.1 | 16.7; 16.4; 16.1 |
+| The step `offer` of a typical new save, ms | 1.9; 2.5; 2.6 | 2.0; 2.8; 3.1 |
+
+The zeros stay. Without them each seal is slower, and the goal is still missed: three replicas take 3.2 bytes, and the 4 KiB blocks of the logs' fsyncs another 4.5.

@@ -43,6 +43,8 @@ type segmentLog struct {
 	offset        int64
 	allocatedSize int64
 	buffer        []byte
+	// meanBatchSize is an exponential moving average, in bytes.
+	meanBatchSize int64
 }
 
 // SmallBlob is a blob of at most SmallLimit content bytes.
@@ -157,7 +159,7 @@ func (s *segmentSet) commitBatch(batch []*putRequest, size int64) (core.Epoch, e
 			log.buffer = append(small.getHeader(epoch).appendTo(log.buffer), small.Block.Data...)
 		}
 	}
-	if err := log.writeBuffer(); err != nil {
+	if err := log.writeBuffer(s.config.SegmentSize / 64); err != nil {
 		// A later, shorter batch would leave client data where recovery expects a header.
 		return 0, errors.Join(err, s.abandonSegment(size))
 	}
@@ -177,10 +179,33 @@ func (s *segmentSet) commitBatch(batch []*putRequest, size int64) (core.Epoch, e
 }
 
 // writeBuffer writes the batch in l.buffer at the end of the log.
-func (l *segmentLog) writeBuffer() error {
-	_, err := l.file.WriteAt(l.buffer, l.offset)
-	l.allocatedSize = max(l.allocatedSize, l.offset+int64(len(l.buffer)))
-	return err
+//
+// An fdatasync that overwrites allocated blocks writes no metadata, so while batches are small, one
+// that extends the file also writes paddingSize zeros for its successors. With large batches, writing
+// every byte twice would cost more than the metadata write. See journal/raft-log.md.
+func (l *segmentLog) writeBuffer(paddingSize int64) error {
+	if _, err := l.file.WriteAt(l.buffer, l.offset); err != nil {
+		return err
+	}
+	size := int64(len(l.buffer))
+	l.meanBatchSize += (size - l.meanBatchSize) / 16
+	if l.offset+size <= l.allocatedSize {
+		return nil
+	}
+	l.allocatedSize = l.offset + size
+	if size >= paddingSize/8 || l.meanBatchSize >= paddingSize/16 {
+		return nil
+	}
+	// One large write would create a large folio, which the kernel would scan and count at every sync.
+	zeros := make([]byte, diskBlockSize)
+	for end := l.allocatedSize + paddingSize; l.allocatedSize < end; {
+		count, err := l.file.WriteAt(zeros[:min(diskBlockSize, end-l.allocatedSize)], l.allocatedSize)
+		if err != nil {
+			return err
+		}
+		l.allocatedSize += int64(count)
+	}
+	return nil
 }
 
 // insertLogRecord catalogs a record of the log, advances the tail and returns the record's end.
