@@ -43,4 +43,5 @@ A node spends at most a tenth of its `Commit`s on notices, after a burst of 20, 
 
 ## Checks
 
-The model has the notice of one save, and finds a miss that ignores it and a removal at the namespace's floor instead of the watermark.
+The model has the notice of one save, and finds a miss that ignores it and a removal at the namespace's floor instead of the watermark. The simulation finds the mutations `notice-is-ignored`
+and `notice-is-not-written` at seed 3. At first a fault cut a coordinator off from its index leader, which reached a notice once in 100 seeds. A patch now delays the `Commit`s.

@@ -52,4 +52,4 @@ It gains about 7% at the median of new saves, and perhaps a quarter at their p99
 | Log an intent beside the seal, and let the `Acquire` list the blobs | The save still waits for that entry, with only the seal's 2 ms as slack. The first read of each file would have to write the `Commit`. |
 | `Commit` beside the seal, with IDs that the coordinator chooses | The entry lists blobs that may never exist. Nothing finds those if the coordinator dies. |
 
-Storing small content with its index shard would merge the lookup, the seal and the `Commit`. It was not built.
+Storing small content with its index shard would merge the lookup, the seal and the `Commit`. [Offers](offers.md) and [notices](commit-notices.md) followed instead.

@@ -62,4 +62,5 @@ If three saves win one host each, all wait for 200 ms, and then take the claim a
 ## Checks
 
 The model needed no change: it already lets a save upload whatever the index holds, and use a lookup of any age. The simulation offers all small bodies on most nodes. It found the mutation
-`offer-hit-with-current-epoch` at seed 88, and `offer-links-one-replica` at seed 26.
+`offer-hit-with-current-epoch` at seed 88, and `offer-links-one-replica` at seed 26. A host that confirms its blob without hashing it survived some hundreds of seeds, so that mutation was
+dropped. `TestOfferHealsDamagedReplicas` fails with it.
