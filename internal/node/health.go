@@ -20,6 +20,7 @@ func (n *Node) startHealthMonitor() {
 		SampleProcessor:        n.config.SampleProcessor,
 	})
 	n.startLoop(n.Health.Run)
+	n.startLoop(n.Endpoint.MeasureSites)
 }
 
 // syncDatabase durably appends an empty record to the write-ahead log.

@@ -17,7 +17,7 @@ import (
 const maxSurplusAttempts = 2
 
 // Operation runs an operation on several nodes until it has succeeded on RequiredCount of them. It
-// starts a further attempt when one fails, and after each delay.
+// starts a further attempt when one fails, and after each delay, which grows by the round trip between sites.
 type Operation[Result any] struct {
 	RequiredCount int
 	// DesiredCount, if higher, is the number of attempts that start at once. The operation then continues until that
@@ -68,7 +68,7 @@ func (h Operation[Result]) RunAttempts(ctx context.Context, peers *peerhealth.Tr
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcomes := make(chan Outcome[Result])
-	ticker := time.NewTicker(h.Delay)
+	ticker := time.NewTicker(h.Delay + peers.GetSiteRoundTrip())
 	defer ticker.Stop()
 	var results []Result
 	var succeeded, running, overtaken []core.NodeID

@@ -43,6 +43,9 @@ func (s Status) IsResponsive() bool { return s.Health < Unresponsive }
 
 // Tracker holds this node's observations of all nodes. It is safe for concurrent use.
 type Tracker struct {
+	// GetSiteRoundTrip is that of rpc.SilenceDetector. The caller of NewTracker may set it before the first use.
+	GetSiteRoundTrip func() time.Duration
+
 	self     core.NodeID
 	members  core.Membership
 	isSilent func(core.NodeID) bool
@@ -58,7 +61,10 @@ type observation struct {
 
 // NewTracker returns the Tracker of node self. isSilent is rpc.SilenceDetector.IsSilent.
 func NewTracker(self core.NodeID, members core.Membership, isSilent func(core.NodeID) bool) *Tracker {
-	return &Tracker{self: self, members: members, isSilent: isSilent, observations: map[core.NodeID]observation{}}
+	return &Tracker{
+		GetSiteRoundTrip: func() time.Duration { return 0 },
+		self:             self, members: members, isSilent: isSilent, observations: map[core.NodeID]observation{},
+	}
 }
 
 // GetStatus returns the present status of node.

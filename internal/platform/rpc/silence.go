@@ -20,6 +20,8 @@ const (
 	minSilenceTimeout = 80 * time.Millisecond
 	maxSilenceTimeout = 800 * time.Millisecond
 	peakHalfLife      = 20 * time.Second
+	// connectionRoundTripCount is for TCP, TLS and the ping. A peer in another site gets that many round trips more.
+	connectionRoundTripCount = 3
 	// A check counts ticks and not elapsed time, so that a pause or an overload of this process is not
 	// attributed to the peer.
 	checkTickInterval = 10 * time.Millisecond
@@ -146,16 +148,19 @@ func (d *SilenceDetector) StartCheck(node core.NodeID) <-chan struct{} {
 func (d *SilenceDetector) runCheck(node core.NodeID, peer *peerSilence, conclude func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	start, timeout := time.Now(), d.computeTimeout()
+	start, timeout, distance := time.Now(), d.computeTimeout(), time.Duration(0)
+	if d.endpoint.IsInOtherSite(node) {
+		distance = connectionRoundTripCount * d.GetSiteRoundTrip()
+	}
 	wasResponsive := peer.state.CompareAndSwap(peerResponsive, peerAwaited)
 	pinged := make(chan error, 1)
 	go func() { pinged <- d.sendPing(ctx, node) }()
 	for waited := time.Duration(0); peer.state.Load() != peerResponsive; waited += checkTickInterval {
-		if waited >= timeout {
+		if waited >= timeout+distance {
 			peer.markSilent()
 			conclude()
 		}
-		if waited >= maxCheckDuration {
+		if waited >= maxCheckDuration+distance {
 			return
 		}
 		select {
@@ -169,7 +174,7 @@ func (d *SilenceDetector) runCheck(node core.NodeID, peer *peerSilence, conclude
 		}
 	}
 	if wasResponsive {
-		d.recordLatency(time.Since(start))
+		d.recordLatency(time.Since(start) - distance)
 	}
 }
 

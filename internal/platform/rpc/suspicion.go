@@ -23,31 +23,35 @@ const (
 //
 // It is safe for concurrent use.
 type suspicionEstimator struct {
+	siteMeter
 	mu         sync.Mutex
 	latency    core.LatencyEstimator
 	recordedAt time.Time
 }
 
-// GetSuspicionDelay returns SuspicionDelay, or more while most calls are slow.
+// GetSuspicionDelay returns SuspicionDelay, or more while most calls are slow, plus GetSiteAllowance.
 func (e *suspicionEstimator) GetSuspicionDelay() time.Duration {
+	return SuspicionDelay + e.GetExcessDelay() + e.GetSiteAllowance()
+}
+
+// GetSiteAllowance returns how long the distance between sites can delay a call: a round trip to a leader, and one to its quorum.
+func (e *suspicionEstimator) GetSiteAllowance() time.Duration { return 2 * e.GetSiteRoundTrip() }
+
+// GetExcessDelay returns the part of GetSuspicionDelay that is due to queueing, which is zero unless most calls are slow.
+func (e *suspicionEstimator) GetExcessDelay() time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if time.Since(e.recordedAt) > latencyLifetime {
 		e.latency.Reset()
 	}
-	return computeSuspicionDelay(e.latency.GetMean())
-}
-
-// GetExcessDelay returns the part of GetSuspicionDelay above SuspicionDelay, which is zero unless most calls are slow.
-func (e *suspicionEstimator) GetExcessDelay() time.Duration {
-	return e.GetSuspicionDelay() - SuspicionDelay
+	return computeSuspicionDelay(e.latency.GetMean()) - SuspicionDelay
 }
 
 // RecordCallLatency caps the sample, so that long polls and short bursts do not slow the detection of a failure.
 func (e *suspicionEstimator) RecordCallLatency(latency time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	sample := min(latency, computeSuspicionDelay(e.latency.GetMean()))
+	sample := min(max(latency-e.GetSiteAllowance(), 0), computeSuspicionDelay(e.latency.GetMean()))
 	e.latency.RecordSample(sample, latencySampleCount)
 	e.recordedAt = time.Now()
 }

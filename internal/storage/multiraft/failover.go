@@ -11,7 +11,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/counters"
-	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/routing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -108,7 +107,7 @@ func (r *replica) startLeaderCheck(isShared bool) {
 		}
 	}
 	r.store.group.Go(func() {
-		timer := time.AfterFunc((silence.GetSuspicionDelay()-rpc.SuspicionDelay)/2, shareCheck)
+		timer := time.AfterFunc(silence.GetExcessDelay()/2, shareCheck)
 		if isSilent := silence.CheckSilence(r.ctx, node); timer.Stop() && isSilent {
 			shareCheck()
 		}

@@ -59,7 +59,7 @@ func (m *Map) IsHot(kind shard.Kind, key shard.Key) bool {
 	return found != nil && found.followerReads.isHot.Load()
 }
 
-// selectFollower prefers the router's own node. It returns zero if no follower is usable.
+// selectFollower prefers the router's own node, and then its site. It returns zero if no follower is usable.
 func (r *Router) selectFollower(target *route) core.NodeID {
 	reads, leader := &target.followerReads, target.getLeader()
 	reads.mu.Lock()
@@ -77,6 +77,7 @@ func (r *Router) selectFollower(target *route) core.NodeID {
 	case slices.Contains(usable, r.endpoint.Self()):
 		return r.endpoint.Self()
 	}
+	usable = preferOwnSite(usable, r.endpoint)
 	return usable[rand.IntN(len(usable))]
 }
 

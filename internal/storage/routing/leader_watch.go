@@ -126,7 +126,7 @@ func (r *Router) computeBackoffDelay(waited time.Duration) time.Duration {
 // probeFollower reports whether follower names a successor of leader, which the route then presumes. It ignores an
 // answer from an earlier term: an overloaded replica can name itself long after it was deposed.
 func (r *Router) probeFollower(ctx context.Context, leader watchedLeader, follower core.NodeID) bool {
-	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout+r.endpoint.Silence().GetSiteRoundTrip())
 	defer cancel()
 	descriptor := &leader.route.descriptor
 	probe := &Request{Kind: descriptor.Kind, Shard: descriptor.ID, Suspect: leader.node}

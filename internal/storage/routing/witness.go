@@ -73,12 +73,13 @@ func (h *witnessHistory) recordRound(isConfirmed bool) {
 	}
 }
 
-// selectWitnesses returns the voters that form a majority with leader. It prefers the caller's own node, and
+// selectWitnesses returns the voters that form a majority with leader. It prefers the caller's own node and site, and
 // avoids impaired ones.
 func selectWitnesses(d *shard.Descriptor, leader core.NodeID, caller *rpc.Endpoint) []shard.Replica {
 	isExcluded := func(member shard.Replica) bool { return member.IsLearner || member.Node == leader }
 	followers := slices.DeleteFunc(slices.Clone(d.Replicas), isExcluded)
 	rand.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	sortBySite(followers, leader, caller)
 	getCost := func(member shard.Replica) int {
 		switch {
 		case member.Node == caller.Self():
@@ -134,7 +135,8 @@ func (r *Router) confirmTerm(round *witnessRound, leader *TermReport) (isConfirm
 	defer func() { round.history.recordRound(isConfirmed) }()
 	var timeout <-chan time.Time
 	if len(round.reports) < len(round.witnesses) {
-		timeout = time.After(rpc.SuspicionDelay + witnessLatencyFactor*r.endpoint.Silence().GetExcessDelay())
+		silence := r.endpoint.Silence()
+		timeout = time.After(rpc.SuspicionDelay + witnessLatencyFactor*silence.GetExcessDelay() + silence.GetSiteAllowance())
 	}
 	reports := append(make([]*TermReport, 0, 3), leader)
 	for range round.witnesses {

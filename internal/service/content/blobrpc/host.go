@@ -54,6 +54,7 @@ func NewHost(
 		Endpoint: endpoint, Members: members, Logger: logger, pinCounts: NewRepeatCounter[blob.Key](),
 	}
 	h.Peers = peerhealth.NewTracker(h.Self, members, endpoint.Silence().IsSilent)
+	h.Peers.GetSiteRoundTrip = endpoint.Silence().GetSiteRoundTrip
 	h.Placer = placement.New(h.Self, members, h.Peers)
 	congestion := pacing.NewCongestionControl(h.Self, h.Group, h.syncNode)
 	h.Pacers = pacing.NewPacers(congestion, store.BlockSize(), store.HasDisks())

@@ -99,7 +99,7 @@ func (d *Downloader) requestRoute(ctx context.Context, router core.NodeID, reque
 	if request.Size <= int64(d.Store.BlockSize()/blobrpc.MaxCallFraction) {
 		return blockRoute{}
 	}
-	routeCtx, cancel := context.WithTimeout(ctx, d.readLatency.GetDelay())
+	routeCtx, cancel := context.WithTimeout(ctx, d.readLatency.GetDelay()+d.Peers.GetSiteRoundTrip())
 	defer cancel()
 	route, err := routeMethod.Call(routeCtx, d.Endpoint, router, &request)
 	if err != nil {

@@ -64,7 +64,7 @@ func (r *round) applyMargin(probe *contentProbe, answer probeAnswer) bool {
 // expectsMargin reports whether the blobs that exist have the margin together with those whose hosts should answer soon.
 func (r *round) expectsMargin(probe *contentProbe) bool {
 	expected := redundancy.ProbeResult{Content: probe.Content, Presence: slices.Clone(probe.unhashed)}
-	if r.waited <= max(min(time.Duration(probe.Size>>20)*hashDurationPerMiB, probeTimeout), r.batchDelay) {
+	if r.waited <= max(min(time.Duration(probe.Size>>20)*hashDurationPerMiB, probeTimeout), r.batchDelay, r.Endpoint.Silence().GetSiteAllowance()) {
 		for _, index := range probe.silent {
 			if r.computeWaitLimit(probe.locations[index].Node, probe.Size) > r.waited {
 				expected.Presence[index] = core.Present

@@ -84,7 +84,7 @@ func (o *Offerer) Offer(ctx context.Context, upload *Upload, nodes []core.NodeID
 	memory, blobs := compressPack([]*Upload{upload})
 	selectNode := u.Placer.NewWriteSelector(core.BlobSize{StoredBytes: int64(len(memory.Data)), IsSmall: true}, nodes, nil)
 	selectedCount, delay, start := 0, u.sealLatency.GetDelay(), time.Now()
-	shortenTimeout := sync.OnceFunc(func() { timer.Reset(delay) })
+	shortenTimeout := sync.OnceFunc(func() { timer.Reset(delay + u.Peers.GetSiteRoundTrip()) })
 	sealed := u.runSeal(ctx, hedge.Operation[[]sealedBlob]{
 		DesiredCount: len(nodes), HedgesExtra: true, Delay: delay,
 		SelectNode: func(active []core.NodeID) (core.NodeID, bool) {
