@@ -26,16 +26,24 @@ func (s *save) selectReplicaHint(confirmed []core.Location) []core.Location {
 		!s.config.Router.Endpoint().Versions().IsActive(core.Version5) {
 		return nil
 	}
+	if endpoint := s.config.Router.Endpoint(); endpoint.IsInOtherSite(confirmed[0].Node) {
+		confirmed = slices.SortedStableFunc(slices.Values(confirmed), func(a, b core.Location) int {
+			return endpoint.CompareSites(endpoint.GetSite(a.Node), endpoint.GetSite(b.Node))
+		})
+	}
 	return confirmed[:redundancy.MinReplicaCount]
 }
 
-// getHintedContent has no replicas if the node has cached the entry of file, or avoids a host of its hint.
+// getHintedContent has no replicas if the node has cached the entry of file, or avoids a host of its hint. Neither has
+// it if all those are in other sites, because the index may list a replica in this one.
 func (v *Volume) getHintedContent(file *core.File) core.Content {
 	isImpaired := func(replica core.Location) bool {
 		return v.config.Content.Peers.GetStatus(replica.Node).ReadHealth != peerhealth.Healthy
 	}
+	isNear := func(replica core.Location) bool { return !v.config.Router.Endpoint().IsInOtherSite(replica.Node) }
 	hinted := core.Content{Fingerprint: file.Fingerprint, Size: file.Size}
-	if !v.entries.Contains(file.Fingerprint) && !slices.ContainsFunc(file.ReplicaHint, isImpaired) {
+	if !v.entries.Contains(file.Fingerprint) && !slices.ContainsFunc(file.ReplicaHint, isImpaired) &&
+		slices.ContainsFunc(file.ReplicaHint, isNear) {
 		hinted.Replicas = file.ReplicaHint
 	}
 	return hinted

@@ -100,6 +100,8 @@ type save struct {
 	isMember bool
 	// isKept means that a tree keeps the member already, so the save needs no recent epoch.
 	isKept bool
+	// isCommitDetached means that another save, with isOnlyCommit, lists the sealed blobs (save_detached_commit.go).
+	isCommitDetached, isOnlyCommit bool
 	// maxVerificationWait is that of LinkRequest.
 	maxVerificationWait time.Duration
 

@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,7 +78,7 @@ func (v *Volume) queueSaves(saves []*save) {
 		chosen := s.chooseLane(next)
 		savesByLane[chosen] = append(savesByLane[chosen], s)
 	}
-	for _, s := range saves {
+	for _, s := range append(slices.Clip(saves), v.detachCommits(saves)...) {
 		if s.next >= stepCount {
 			s.finish()
 			continue
@@ -88,7 +89,7 @@ func (v *Volume) queueSaves(saves []*save) {
 		s.queuedAt = now
 		s.runningCallCount.Store(1)
 		addSave(s, s.next)
-		if s.next == stepCommit && !s.isMember {
+		if s.next == stepCommit && !s.isMember && !s.isOnlyCommit {
 			s.runningCallCount.Add(1)
 			addSave(s, stepLink)
 		}

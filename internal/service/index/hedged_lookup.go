@@ -12,6 +12,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
+const nearLeaderDelay = time.Millisecond
+
 // followerLookupQuery is lookupQuery on any prefix of the log. Its LinkEpoch is that which the leader gave at the end of
 // that prefix, so a hit is as safe as one from a cache. A miss says nothing.
 var followerLookupQuery = fsm.NewQuery[codec.Empty, Entry](shard.Index, 61).AskFollower().RequireVersion(core.Version5)
@@ -37,7 +39,7 @@ func (c *Client) RequestClaimsHedged(
 	lookup := &hedgedLookup{deliver: deliver, isDelivered: make([]bool, len(claims)), pendingCount: len(claims)}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timer := time.AfterFunc(c.router.Endpoint().Silence().GetSuspicionDelay(), func() {
+	timer := time.AfterFunc(c.computeFollowerDelay(), func() {
 		hits := c.findFollowerHits(ctx, claims)
 		if lookup.deliverAnswers(hits, func(index int) bool { return hits[index].Entry != nil }) {
 			cancel()
@@ -45,6 +47,15 @@ func (c *Client) RequestClaimsHedged(
 	})
 	defer timer.Stop()
 	lookup.deliverAnswers(c.RequestClaims(ctx, claims), func(int) bool { return true })
+}
+
+// computeFollowerDelay gives a leader in the local site the time to answer, but none in a distant one.
+func (c *Client) computeFollowerDelay() time.Duration {
+	silence := c.router.Endpoint().Silence()
+	if silence.HasDistantSites() {
+		return nearLeaderDelay + silence.GetExcessDelay()
+	}
+	return silence.GetSuspicionDelay()
 }
 
 // findFollowerHits returns an empty answer for each other claim.

@@ -47,8 +47,14 @@ func (r *replica) sendAppend(outbound outboundMessage) {
 	}
 }
 
+// needsCurrentFollowers reports whether nodes prefer to read the shard's followers: control, and the index if its leader may
+// be in a distant site.
+func (r *replica) needsCurrentFollowers() bool {
+	return r.machine.Kind == shard.Control || r.machine.Kind == shard.Index && r.store.endpoint.Silence().HasDistantSites()
+}
+
 func (r *replica) canDefer(sent *message) bool {
-	if r.leadership == nil || !r.isIdle.Load() || r.machine.Kind == shard.Control || r.state.Descriptor.IsJoint() {
+	if r.leadership == nil || !r.isIdle.Load() || r.needsCurrentFollowers() || r.state.Descriptor.IsJoint() {
 		return false
 	}
 	// A follower that lacks committed entries is catching up, and gets its next append only for its response.

@@ -209,12 +209,12 @@ func (r *replica) dispatchMessage(raftMessage *raftpb.Message, write *logWrite) 
 // trackAppend reports whether an append must be sent. Raft sends an empty one for each commit, and for each heartbeat
 // response of a follower with appends in flight. The next append or heartbeat has the commit index too, and
 // inspectFollowers lets one repetition pass for each tick. Only followers that have a descriptor change to apply, and
-// those of control, which their nodes read, learn of a commit at once.
+// those of needsCurrentFollowers learn of a commit at once.
 func (r *replica) trackAppend(raftMessage *raftpb.Message) (isNeeded bool) {
 	follower, entryCount := r.getPeer(shard.ReplicaID(raftMessage.GetTo())), uint64(len(raftMessage.GetEntries()))
 	end := shard.Position{Term: raftMessage.GetTerm(), Index: raftMessage.GetIndex() + entryCount}
 	commit := raftMessage.GetCommit()
-	isNeeded = entryCount > 0 || end != follower.appendEnd || r.leadership == nil || r.machine.Kind == shard.Control ||
+	isNeeded = entryCount > 0 || end != follower.appendEnd || r.leadership == nil || r.needsCurrentFollowers() ||
 		follower.appendCommit < max(r.leadership.changeIndex, r.leadership.resizeIndex)
 	follower.appendEnd, follower.appendCommit = end, commit
 	return isNeeded
