@@ -201,3 +201,128 @@ func (z *jobResult) Msgsize() (s int) {
 	s = 1 + z.Encoding.Msgsize() + z.Epoch.Msgsize() + msgp.BoolSize + z.FailedTarget.Msgsize()
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *sumRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Content.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Content")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Stripe)
+	o = msgp.AppendInt(o, z.Target)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
+	for za0001 := range z.Sources {
+		o = msgp.AppendInt(o, z.Sources[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Summed)))
+	for za0002 := range z.Summed {
+		o = msgp.AppendInt(o, z.Summed[za0002])
+	}
+	o = msgp.AppendBool(o, z.IsBackground)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *sumRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Content.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Content")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Stripe, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stripe")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Target, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sources")
+			return
+		}
+		if cap(z.Sources) >= int(zb0002) {
+			z.Sources = (z.Sources)[:zb0002]
+		} else {
+			z.Sources = make([]int, zb0002)
+		}
+		for za0001 := range z.Sources {
+			z.Sources[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Summed")
+			return
+		}
+		if cap(z.Summed) >= int(zb0003) {
+			z.Summed = (z.Summed)[:zb0003]
+		} else {
+			z.Summed = make([]int, zb0003)
+		}
+		for za0002 := range z.Summed {
+			z.Summed[za0002], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Summed", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsBackground, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsBackground")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *sumRequest) Msgsize() (s int) {
+	s = 1 + z.Content.Msgsize() + msgp.Int64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Sources) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.Summed) * (msgp.IntSize)) + msgp.BoolSize
+	return
+}

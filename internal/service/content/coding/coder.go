@@ -35,6 +35,7 @@ var errJobStalled = fmt.Errorf("%w: the node reported no progress for %v", core.
 // Coder creates fragments, on this node or by a call to another.
 type Coder struct {
 	*blobrpc.Host
+	sumStreams          *blobrpc.StreamPool
 	fragments           *fragment.Client
 	downloader          *download.Downloader
 	uploader            *upload.Uploader
@@ -49,6 +50,7 @@ func New(
 	c := &Coder{Host: local, fragments: fragments, downloader: downloads, uploader: uploads}
 	c.encodings = newJobRunner(local, encodeMethod, local.Pacers.Encodings, c.estimateEncodeMemory, c.encodeContent)
 	c.rebuilds = newJobRunner(local, rebuildMethod, local.Pacers.Repairs, c.estimateRebuildMemory, c.rebuildFragments)
+	c.sumStreams = blobrpc.NewStreamPool(local, sumMethod, c.serveSum)
 	return c
 }
 
@@ -81,6 +83,7 @@ type jobFunc func(context.Context, *Job) (*jobResult, error)
 // jobRunner runs the jobs of one kind.
 type jobRunner struct {
 	*blobrpc.Host
+	sumStreams                     *blobrpc.StreamPool
 	method                         rpc.StreamMethod[Job]
 	pacer                          *pacing.Pacer
 	estimateMemory                 func(*Job) int64

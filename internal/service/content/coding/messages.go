@@ -3,7 +3,7 @@ package coding
 import "github.com/wutong-build/dedupvol/internal/core"
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Job jobResult
+//msgp:vartuple Job jobResult sumRequest
 
 // Job asks a node to create fragments of Content.
 type Job struct {
@@ -24,4 +24,14 @@ type jobResult struct {
 	IsPartial bool
 	// FailedTarget, if nonzero in a partial result, is the node that has caused the error that follows.
 	FailedTarget core.NodeID
+}
+
+// sumRequest asks for the result of erasure.Code.SumCells for the cells of Summed, which is a part of Sources.
+type sumRequest struct {
+	Content      core.Content
+	Stripe       int64
+	Target       int
+	Sources      []int
+	Summed       []int
+	IsBackground bool
 }

@@ -62,7 +62,7 @@ func (c *Coder) runRebuild(
 	return locations, result.Epoch, nil
 }
 
-// chooseRebuilder returns the node with the fewest rebuilds among target and the sources. A lost host has few
+// chooseRebuilder returns the node with the fewest rebuilds among target and the sources in its site. A lost host has few
 // successors in its zone and placement groups, and decoding on those alone would limit the repair to their rate.
 // A copy stays on target, and so does a long job, which the next index leader must be able to find.
 func (c *Coder) chooseRebuilder(job *Job, target core.NodeID) core.NodeID {
@@ -75,6 +75,7 @@ func (c *Coder) chooseRebuilder(job *Job, target core.NodeID) core.NodeID {
 		case !c.Peers.GetStatus(source.Node).IsResponsive():
 		case job.Targets[fragment] != 0:
 			return target
+		case c.Endpoint.GetSite(source.Node) != c.Endpoint.GetSite(target):
 		case c.rebuildCounts.get(source.Node) < c.rebuildCounts.get(chosen):
 			chosen = source.Node
 		}
@@ -109,7 +110,7 @@ func (c *Coder) estimateRebuildMemory(job *Job) int64 {
 
 // rebuildFragments returns an encoding that lists only the new fragments.
 func (c *Coder) rebuildFragments(ctx context.Context, job *Job) (*jobResult, error) {
-	r := &rebuild{}
+	r := &rebuild{content: job.Content}
 	r.fragments, r.pacer = c.fragments.NewSet(job.Content, job.Content.Encoding), c.Pacers.Repairs
 	r.fragments.IsBackground, r.fragments.IsSequential = !job.IsUrgent, true
 	layout := r.fragments.Layout
@@ -123,11 +124,14 @@ func (c *Coder) rebuildFragments(ctx context.Context, job *Job) (*jobResult, err
 			r.required = append(r.required, index)
 		}
 	}
-	r.sources = rankSources(r.fragments, job.SourceSeed)
+	r.sources = rankSources(r.fragments, job.SourceSeed, c.Endpoint.GetSite(c.Self))
 	r.isCopying = !job.IsUrgent && canCopy(r.fragments, r.required)
 	r.isCritical = !r.isCopying && len(r.required) > 1
+	if !job.IsUrgent {
+		r.siteGroups = c.groupSourcesBySite(r)
+	}
 	for stripe := range layout.CountStripes() {
-		if err := r.writeStripe(ctx, stripe, writer); err != nil {
+		if err := c.writeStripe(ctx, r, stripe, writer); err != nil {
 			return nil, err
 		}
 	}
@@ -137,6 +141,7 @@ func (c *Coder) rebuildFragments(ctx context.Context, job *Job) (*jobResult, err
 
 // rebuild is the state of one job.
 type rebuild struct {
+	content   core.Content
 	fragments *fragment.Set
 	pacer     *pacing.Pacer
 	// isCritical is the value of pacing.Batch.IsCritical.
@@ -145,14 +150,16 @@ type rebuild struct {
 	sources    []int
 	// isCopying holds until a required fragment turns out to be unreadable.
 	isCopying bool
+	// siteGroups has the sources of each partial sum, and is nil if the job reads the cells themselves.
+	siteGroups [][]int
 }
 
-func (r *rebuild) writeStripe(ctx context.Context, stripe int64, writer *upload.FragmentWriter) error {
+func (c *Coder) writeStripe(ctx context.Context, r *rebuild, stripe int64, writer *upload.FragmentWriter) error {
 	code, err := r.fragments.GetCode()
 	if err != nil {
 		return err
 	}
-	buffers, err := r.readStripe(ctx, stripe)
+	buffers, err := c.readStripe(ctx, r, stripe)
 	if err != nil {
 		return err
 	}
@@ -174,13 +181,21 @@ func (r *rebuild) writeStripe(ctx context.Context, stripe int64, writer *upload.
 }
 
 // readStripe returns the required cells, or enough others to compute them.
-func (r *rebuild) readStripe(ctx context.Context, stripe int64) ([]*buffer.Buffer, error) {
+func (c *Coder) readStripe(ctx context.Context, r *rebuild, stripe int64) ([]*buffer.Buffer, error) {
 	if r.isCopying {
 		cells, err := r.readCells(ctx, stripe, r.required, len(r.required))
 		if err == nil {
 			return cells, nil
 		}
 		r.isCopying = false
+	}
+	if r.siteGroups != nil {
+		if cell, err := c.sumStripe(ctx, r, stripe); err == nil {
+			cells := make([]*buffer.Buffer, len(r.fragments.Locations))
+			cells[r.required[0]] = cell
+			return cells, nil
+		}
+		r.siteGroups = nil
 	}
 	return r.readCells(ctx, stripe, r.sources, r.fragments.Layout.DataCount)
 }

@@ -9,18 +9,25 @@ import (
 	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-// rankSources returns all fragment indexes, in an order of their nodes that depends only on seed. Different seeds
-// share the reads of a repair between all hosts.
-func rankSources(fragments *fragment.Set, seed uint64) []int {
+// rankSources returns all fragment indexes, in an order of their nodes that depends only on seed and site. Different seeds
+// share the reads of a repair between all hosts. Those in site come first, and those of each other site together.
+func rankSources(fragments *fragment.Set, seed uint64, site string) []int {
 	getRank := func(fragment int) uint64 {
 		return rand.NewPCG(seed, uint64(fragments.Locations[fragment].Node)).Uint64()
 	}
 	sources := fragments.ListFragments()
 	slices.SortFunc(sources, func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) })
+	if site == "" {
+		return sources
+	}
+	getSite := func(fragment int) string { return fragments.Endpoint.GetSite(fragments.Locations[fragment].Node) }
+	sites := slices.Concat([]string{site}, batching.Map(sources, getSite))
+	slices.SortStableFunc(sources, func(a, b int) int { return slices.Index(sites, getSite(a)) - slices.Index(sites, getSite(b)) })
 	return sources
 }
 
@@ -42,7 +49,8 @@ func (c *Coder) PrefetchSources(
 			return !slices.Contains(departing, fragments.Locations[fragment].Node) && !isLost(fragment)
 		})
 		if !canCopy(fragments, sources) || slices.ContainsFunc(sources, isLost) {
-			sources = fragments.SortByHealth(slices.DeleteFunc(rankSources(fragments, sourceSeed), isLost))
+			site := c.Endpoint.GetSite(fragments.Locations[sources[0]].Node) // where its replacement usually goes
+			sources = fragments.SortByHealth(slices.DeleteFunc(rankSources(fragments, sourceSeed, site), isLost))
 			sources = sources[:min(len(sources), fragments.Layout.DataCount)]
 		}
 		for _, source := range sources {
