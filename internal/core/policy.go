@@ -43,6 +43,9 @@ type Policy struct {
 	KeepReportedAge time.Duration
 	// MaxBytes is the logical size beyond which the rule evicts its least recently used files. It requires Version5.
 	MaxBytes int64
+
+	// HomeSite gets the leaders of the paths. It requires Version5.
+	HomeSite string
 }
 
 // HasRetention reports whether p has a retention rule.
@@ -50,6 +53,9 @@ func (p *Policy) HasRetention() bool { return p.MaxAge > 0 || p.MaxBytes > 0 }
 
 // HasQuota reports whether p has a quota.
 func (p *Policy) HasQuota() bool { return p.QuotaBytes > 0 }
+
+// HasHomeSite reports whether p has a home site.
+func (p *Policy) HasHomeSite() bool { return p.HomeSite != "" }
 
 // HasProtection reports whether p makes its prefix immutable or gives it a trash.
 func (p *Policy) HasProtection() bool { return p.IsImmutable || p.TrashAge > 0 }

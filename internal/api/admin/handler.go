@@ -109,6 +109,9 @@ func NewHandler(config Config) *Handler {
 		"GET /v1/protections":         h.listProtections,
 		"PUT /v1/protections":         h.setProtection,
 		"DELETE /v1/protections":      h.removeParts(control.ProtectionParts),
+		"GET /v1/homes":               h.listHomeSites,
+		"PUT /v1/homes":               h.setHomeSite,
+		"DELETE /v1/homes":            h.removeHomeSite,
 		"DELETE /v1/trash":            h.purgeTrash,
 	} {
 		h.addRoute(pattern, auth.Admin, respondWithJSON(serve))

@@ -71,3 +71,18 @@ func TestMaintenanceSelectsASiteOrOneOfItsZones(t *testing.T) {
 		require.Equal(t, []string{"host-2"}, f.listHostsInMaintenance())
 	}, nodetest.AssignSites("aabb"), assignZones("1213"))
 }
+
+func TestHomeSitesAreSetListedAndRemoved(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, f *fixture) {
+		for _, query := range []string{"prefix=x/", "prefix=x/&site=d", "site=a", "prefix=x/&site=a&zone=b"} {
+			f.requireCode(http.StatusBadRequest, "PUT /v1/homes?"+query)
+		}
+		f.requireCode(http.StatusNoContent, "PUT /v1/quotas?prefix=x/&quota_bytes=10")
+		f.requireCode(http.StatusNoContent, "PUT /v1/homes?prefix=x/&site=b")
+		require.Equal(t, []schema.HomeSite{{Prefix: "x/", Site: "b"}}, fetchJSON[schema.HomeSiteList](f, "GET /v1/homes").Homes)
+		f.requireCode(http.StatusNoContent, "DELETE /v1/homes?prefix=x/")
+		f.requireCode(http.StatusNotFound, "DELETE /v1/homes?prefix=x/")
+		require.Empty(t, fetchJSON[schema.HomeSiteList](f, "GET /v1/homes").Homes)
+		require.Len(t, fetchJSON[schema.QuotaList](f, "GET /v1/quotas").Quotas, 1)
+	}, nodetest.AssignSites("abc"))
+}

@@ -218,9 +218,9 @@ func (b *Balancer) surveyPeers(ctx context.Context, own nodeLoad, shards []*trac
 	survey.sample, survey.nodeCount = others[:min(len(others), sampledNodeCount)], len(others)+1
 	nodes := slices.Clone(survey.sample)
 	for _, tracked := range shards {
-		led := shardLoad{rate: tracked.getRate()}
+		led, homeSite := shardLoad{rate: tracked.getRate()}, b.getSummary().homes.findSite(&tracked.descriptor)
 		for _, replica := range tracked.descriptor.Replicas {
-			if !replica.IsLearner && isCandidate(replica.Node) {
+			if !replica.IsLearner && isCandidate(replica.Node) && (homeSite == "" || members[replica.Node].Site == homeSite) {
 				led.successors = append(led.successors, replica.Node)
 			}
 		}

@@ -74,6 +74,8 @@ type planInput struct {
 	allowsEvenVoters bool
 	// isGrowing means that the next action adds a voter beyond the minimum. planAction sets it.
 	isGrowing bool
+	// homeSite is the result of homeMap.findSite.
+	homeSite string
 	// rings is nil in a cluster that is too small for placement groups.
 	rings *ring.Set
 	// group holds the nodes that the voters move to, or is empty without rings. planAction sets it.
@@ -102,6 +104,9 @@ func (p *planInput) planAction() action {
 		coverage.Mark("slow leader handed over")
 		return action{operation: transferLeadership, node: successor}
 	}
+	// From here on, a handover is voluntary, and does not leave the home site.
+	isLeaderAway := p.isAway(p.members[p.leader])
+	canHandOver = canHandOver && (isLeaderAway || !p.isAway(p.members[successor]))
 	if p.descriptor.IsJoint() {
 		return p.planDeparture(voters, p.descriptor.GetOutgoingVoter().Node)
 	}
@@ -123,6 +128,9 @@ func (p *planInput) planAction() action {
 		return action{operation: addLearner, node: candidate.ID, isOptional: true}
 	case isShort && hasCandidate:
 		return action{operation: addLearner, node: candidate.ID}
+	case len(voters) <= target && p.destination == nil && canHandOver && isLeaderAway && !p.isAway(p.members[successor]):
+		coverage.Mark("leader returned to its home site")
+		return action{operation: transferLeadership, node: successor, isOptional: true}
 	case isShort:
 		return action{}
 	case len(voters) > target:
@@ -328,7 +336,7 @@ func (p *planInput) chooseSuccessor(voters []core.Member) (core.NodeID, bool) {
 		return 0, false
 	}
 	return slices.MinFunc(eligible, p.compareBy(func(voter core.Member) rank {
-		return rank{toInt(voter.NeedsReplacement()), toInt(voter.IsSlow), p.leaderCounts[voter.ID]}
+		return rank{toInt(voter.NeedsReplacement()), toInt(voter.IsSlow), toInt(p.isAway(voter)), p.leaderCounts[voter.ID]}
 	})).ID, true
 }
 

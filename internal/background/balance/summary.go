@@ -29,6 +29,7 @@ type mirrorSummary struct {
 	leaderCounts map[bool]map[core.NodeID]int
 	// isSurplus is the result of findSurplusShards.
 	isSurplus map[shard.ID]bool
+	homes     homeMap
 }
 
 // summaryCache shares one summary among a node's tasks, because it takes a pass over all shards.
@@ -43,7 +44,9 @@ func (c *summaryCache) getSummary(mirror *control.Mirror) *mirrorSummary {
 	defer c.mu.Unlock()
 	if changed := mirror.Changed(); c.current == nil || c.current.mirrorChanged != changed {
 		members, _ := mirror.ListMembers()
-		c.current = newMirrorSummary(members, mirror.ListDirectory())
+		directory := mirror.ListDirectory()
+		c.current = newMirrorSummary(members, directory)
+		c.current.homes = newHomeMap(members, mirror.ListPolicies(), directory)
 		c.current.mirrorChanged = changed
 	}
 	return c.current

@@ -128,7 +128,7 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 	t.pendingMove, t.destination = action{}, current.destination
 	if next.operation == transferLeadership {
 		switch {
-		case next.isOptional && !t.balancer.mayHandOver(ctx, t.leader, next.node):
+		case next.isOptional && !current.isAway(current.members[current.leader]) && !t.balancer.mayHandOver(ctx, t.leader, next.node):
 			return min(untilCheck, max(time.Since(t.startedAt), loadInterval))
 		case current.members[current.leader].IsSlow && t.awaitsSplit():
 			return pollDelay
@@ -181,7 +181,7 @@ func (t *task) buildPlanInput(ctx context.Context, summary *mirrorSummary) (*pla
 		descriptor: descriptor, leader: status.Leader, largeClusterHosts: t.LargeClusterHosts,
 		members: summary.members, rings: summary.rings, destination: t.destination, isCurrent: map[core.NodeID]bool{},
 		mayRebalance: (isPublished || t.destination != nil) && !status.IsFrozen, allowsEvenVoters: t.balancer.allowsEvenVoters(),
-		isSurplus: summary.isSurplus[descriptor.ID],
+		isSurplus: summary.isSurplus[descriptor.ID], homeSite: summary.homes.findSite(&descriptor),
 		isNewAndBusy: t.resizer.isBusy && status.Term == fsm.InitialPosition.Term+1 && t.backoff == 0 && t.destination == nil &&
 			time.Since(t.startedAt) < minSlowTerm,
 		isLearnerStuck: descriptor.CountVoters() < len(descriptor.Replicas) &&
@@ -331,7 +331,7 @@ func (t *task) resizeShard(ctx context.Context) error {
 	if t.isRelocating() {
 		return err
 	}
-	if planned.splitsAtMedian {
+	if planned = t.balancer.getSummary().homes.adjustResize(&current.descriptor, planned); planned.splitsAtMedian {
 		// The refs of one content can exceed SplitRows. The few keys beside it must not split off and merge back.
 		planned.splitKey, err = t.leader.FindMedianKey(t.resizer.getMergeRows())
 	}

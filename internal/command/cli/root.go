@@ -79,6 +79,7 @@ func newRootCommand() *cli.Command {
 				newStatusCommand(), newFsckCommand(), newNodeCommand(), newDiskCommand(), newRecoverCommand(),
 				newUpgradeCommand(),
 				newTokenCommand(), newOIDCCommand(), newRetentionCommand(), newQuotaCommand(), newProtectCommand(),
+				newHomeCommand(),
 			},
 			newServerCommands(),
 			[]*cli.Command{newBenchCommand(), newVersionCommand()},

@@ -21,6 +21,8 @@ const (
 	TrashPart
 	// isFromFormat4 is always set for the release of core.Version4, which alone reads it.
 	isFromFormat4
+	// HomeSitePart requires core.Version5.
+	HomeSitePart
 
 	ProtectionParts = ImmutabilityPart | TrashPart
 )
@@ -28,6 +30,9 @@ const (
 // maxPrefixCount limits the prefixes with a quota, which are all measured in each round, and those with
 // a protection, which every namespace shard holds in one row.
 const maxPrefixCount = 1000
+
+// maxHomeSiteCount limits the prefixes with a home site, each of which adds up to six shards.
+const maxHomeSiteCount = 200
 
 var updatePolicyCommand = fsm.NewCommand[policyUpdate, codec.Empty](shard.Control, 40)
 
@@ -67,6 +72,9 @@ func applyUpdatePolicy(tx *fsm.Transaction, update *policyUpdate) error {
 		if hasPart(&merged) && !hasPart(&previous) && countPolicies(tx, hasPart) >= maxPrefixCount {
 			return fmt.Errorf("%w: %d prefixes have such a policy, which is the limit", core.ErrInvalid, maxPrefixCount)
 		}
+	}
+	if merged.HasHomeSite() && !previous.HasHomeSite() && countPolicies(tx, (*core.Policy).HasHomeSite) >= maxHomeSiteCount {
+		return fmt.Errorf("%w: %d prefixes have a home site, which is the limit", core.ErrInvalid, maxHomeSiteCount)
 	}
 	stored.Policy = &merged
 	if merged == empty {
@@ -119,6 +127,9 @@ func (u *policyUpdate) mergeInto(policy core.Policy, now core.Timestamp) core.Po
 		policy.KeepLastCount = values.KeepLastCount
 		policy.IsUntaggedOnly, policy.CoversImages = values.IsUntaggedOnly, values.CoversImages
 		policy.IsPaused = values.HasRetention() && (policy.IsPaused || values.IsPaused) // Only SetRulePause resumes.
+	}
+	if u.Parts&HomeSitePart != 0 {
+		policy.HomeSite = values.HomeSite
 	}
 	if u.Parts&QuotaPart != 0 {
 		policy.QuotaBytes = values.QuotaBytes

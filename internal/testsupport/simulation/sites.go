@@ -12,6 +12,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/scheduler"
 )
 
@@ -112,6 +114,8 @@ func (s *simulation) cutOffSite(context.Context) {
 	s.waitUntil("the upgrade is finalized", s.tryFinalization)
 	s.waitUntil("all shards have their voters", func() error { return s.checkVoters(6) })
 	s.waitUntil("all nodes know the sites", s.checkSiteRecords)
+	home := s.setHomeSite()
+	s.waitUntil("the leaders are in their home sites", func() error { return s.checkHomeLeaders(home) })
 	recordMark("incident: site cut off")
 	site := choose(s.sites...)
 	isolated := s.selectInstances(func(i *instance) bool { return i.machine.site == site })
@@ -178,4 +182,38 @@ func (s *simulation) checkSiteLoss(file core.File, start time.Time) {
 			s.reportLoss("an acknowledged save depends on %s: path %s", site, file.Path)
 		}
 	}
+}
+
+// setHomeSite gives a home to the first ten of the clients' paths. It does nothing without sites or before version 5.
+func (s *simulation) setHomeSite() (site string) {
+	if len(s.sites) == 0 || !s.isFinalized {
+		return ""
+	}
+	home := core.Policy{Prefix: "build/0", HomeSite: choose(s.sites...)}
+	s.waitUntil("the home site is set", func() error {
+		return s.callAnyNode(func(ctx context.Context, n *node.Node) error {
+			return n.Control.UpdatePolicy(ctx, control.HomeSitePart, home)
+		})
+	})
+	return home.HomeSite
+}
+
+// checkHomeLeaders requires that site leads the namespace shard of the first path, and that all sites lead index shards.
+func (s *simulation) checkHomeLeaders(site string) error {
+	isAtHome, indexSites := false, map[string]bool{}
+	for _, i := range s.instances {
+		for _, status := range i.getNode().Shards.ListStatuses() {
+			switch descriptor := &status.Descriptor; {
+			case !status.IsLeader:
+			case descriptor.Kind == shard.Index:
+				indexSites[i.machine.site] = true
+			case descriptor.Kind == shard.Namespace && descriptor.Contains("build/00"):
+				isAtHome = i.machine.site == site
+			}
+		}
+	}
+	if !isAtHome || len(indexSites) < len(s.sites) {
+		return fmt.Errorf("the index has leaders in %v, and that of the path is in %s: %t", indexSites, site, isAtHome)
+	}
+	return nil
 }

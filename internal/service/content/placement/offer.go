@@ -24,7 +24,9 @@ func (p *Placer) ChooseOfferNodes(fingerprint core.Fingerprint, voters []core.No
 	for index, voter := range voters {
 		members[index] = p.GetMember(voter)
 	}
-	slices.SortFunc(members, func(a, b core.Member) int { return cmp.Or(cmp.Compare(a.GetDomain(), b.GetDomain()), cmp.Compare(a.ID, b.ID)) })
+	slices.SortFunc(members, func(a, b core.Member) int {
+		return cmp.Or(cmp.Compare(a.GetDomain(), b.GetDomain()), cmp.Compare(a.ID, b.ID))
+	})
 	// Neighbors in that order go to different groups, which spreads each over the zones. The first bytes of a fingerprint
 	// are the same throughout a shard.
 	groupCount := len(members) / count
