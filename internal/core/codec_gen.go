@@ -1556,8 +1556,8 @@ func (z Policies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, string(z.Prefix))
 	o = msgp.AppendDuration(o, z.MaxAge)
 	o = msgp.AppendBool(o, z.IsSinceRead)
@@ -1571,6 +1571,7 @@ func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsPaused)
 	o = msgp.AppendDuration(o, z.KeepReportedAge)
 	o = msgp.AppendInt64(o, z.MaxBytes)
+	o = msgp.AppendString(o, z.HomeSite)
 	return
 }
 
@@ -1695,6 +1696,14 @@ func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HomeSite, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HomeSite")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1709,7 +1718,7 @@ func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Policy) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Prefix)) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.DurationSize + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(string(z.Prefix)) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.DurationSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.HomeSite)
 	return
 }
 

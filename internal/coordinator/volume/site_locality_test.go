@@ -122,7 +122,7 @@ func TestRequestsInTheirHomeSiteTakeFewRoundTrips(t *testing.T) {
 			}
 			for _, request := range []struct {
 				name           string
-				roundTripCount time.Duration
+				roundTripCount int
 				send           func()
 			}{
 				{"new", 2, func() { c.putFile(index, path, data) }},
@@ -134,7 +134,8 @@ func TestRequestsInTheirHomeSiteTakeFewRoundTrips(t *testing.T) {
 				start := time.Now()
 				request.send()
 				totals[request.name] += time.Since(start) / time.Duration(len(c.Nodes))
-				assert.LessOrEqual(c, time.Since(start), request.roundTripCount*siteRoundTrip+5*time.Millisecond, "%s %s", request.name, path)
+				limit := time.Duration(request.roundTripCount)*siteRoundTrip + 5*time.Millisecond
+				assert.LessOrEqual(c, time.Since(start), limit, "%s %s", request.name, path)
 				time.Sleep(500 * time.Millisecond)
 				if request.name == "read" { // The third replica gets listed.
 					time.Sleep(3 * time.Second)
@@ -183,9 +184,9 @@ func (c testCluster) measureRebuild(traffic *siteTraffic, prepare func([]byte, *
 		lostIndex--
 	}
 	lost := encoding.Fragments[lostIndex].Node
+	traffic.byteCount.Store(0)
 	c.StopNode(slices.IndexFunc(c.Nodes, func(running *node.Node) bool { return running.ID() == lost }))
 	require.NoError(c, c.Nodes[0].DrainMember(c.Context(), lost))
-	traffic.byteCount.Store(0)
 	c.WaitUntil(func() error {
 		if c.lookUpEntry(data).Encoding.Fragments[lostIndex].Node == lost {
 			return fmt.Errorf("the entry still lists node %s", lost)

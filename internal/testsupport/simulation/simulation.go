@@ -148,7 +148,6 @@ func (s *simulation) createCluster() {
 	s.cluster = s.instances[0].getNode().Endpoint.Cluster()
 	s.waitUntil("the cluster is ready", s.checkReadiness)
 	s.waitUntil("the trash is created", func() error { return s.callAnyNode(s.createTrash) })
-	s.setHomeSite()
 }
 
 // runRound runs clients under faults, and then requires that the cluster repairs itself.

@@ -37,6 +37,11 @@ func (s *scenario) drawSites(hasIncident bool) {
 		s.rounds[0] = (*simulation).cutOffSite
 	case drawBool(0.15):
 		s.sites = threeSites[:choose(2, 3)]
+		disturb := s.rounds[0]
+		s.rounds[0] = func(s *simulation, ctx context.Context) {
+			s.setHomeSite()
+			disturb(s, ctx)
+		}
 	}
 	if len(s.sites) > 0 {
 		s.siteDelay = choose(0, drawDuration(time.Millisecond, 30*time.Millisecond))

@@ -83,7 +83,6 @@ type jobFunc func(context.Context, *Job) (*jobResult, error)
 // jobRunner runs the jobs of one kind.
 type jobRunner struct {
 	*blobrpc.Host
-	sumStreams                     *blobrpc.StreamPool
 	method                         rpc.StreamMethod[Job]
 	pacer                          *pacing.Pacer
 	estimateMemory                 func(*Job) int64
