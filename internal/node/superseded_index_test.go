@@ -33,7 +33,7 @@ func TestCheckIgnoresTheCachedEntriesOfAnAbandonedRange(t *testing.T) {
 		cluster := nodetest.Start(t, 6)
 		time.Sleep(5 * time.Minute)
 		voters := listVoterIndexes(t, cluster, shard.Index)
-		survivor := cluster.Nodes[slices.IndexFunc([]int{0, 1, 2, 3}, func(position int) bool {
+		survivor := cluster.Nodes[slices.IndexFunc([]int{0, 1, 2, 3, 4, 5}, func(position int) bool {
 			return !slices.Contains(voters, position)
 		})]
 		keys, _ := survivor.Router.Map().Lookup(shard.Index, "")
