@@ -13,7 +13,7 @@ import (
 func (s *simulation) linkFreshContents(ctx context.Context) {
 	for core.Sleep(ctx, rand.N(5*time.Second)) {
 		sent := s.beginSave(core.Path(s.allocateName("build/new")), s.createContent(1+rand.IntN(blockSize-1)))
-		if saved := s.sendSaveTo(context.Background(), choose(s.instances...), sent); saved.Size > 0 {
+		if saved := s.sendSaveTo(context.Background(), choose(s.instances...), sent); saved.Size > 0 && s.isFindable(saved) {
 			_ = s.linkContent(core.Path(s.allocateName("build/new")), saved) // The history has the outcome.
 		}
 	}

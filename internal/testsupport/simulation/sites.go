@@ -222,3 +222,9 @@ func (s *simulation) checkHomeLeaders(site string) error {
 	}
 	return nil
 }
+
+// isFindable reports whether a save by hash must find the content of an acknowledged save. With sites, that takes a read.
+func (s *simulation) isFindable(saved core.File) bool {
+	statFile := func(ctx context.Context, n *node.Node) (core.File, error) { return n.Volume.Stat(ctx, saved.Path) }
+	return len(s.sites) == 0 || s.runRead(saved.Path, statFile) == nil
+}
