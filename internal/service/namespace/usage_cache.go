@@ -10,10 +10,13 @@ import (
 )
 
 // Once in each refreshInterval, a UsageCache measures the next refreshPartCount parts without a cause. It thus finds the
-// deletes, and the saves of a node that has stopped before it reported them.
+// deletes, and the saves of a node that has stopped before it reported them. Once it has passed all parts since the last
+// known change, and for at least minActiveRefreshCount intervals, it takes only idleRefreshPartCount.
 const (
-	refreshInterval  = time.Second
-	refreshPartCount = 32
+	refreshInterval       = time.Second
+	refreshPartCount      = 32
+	idleRefreshPartCount  = 2
+	minActiveRefreshCount = 10
 )
 
 // UsageCache measures prefixes with calls that follow the changed paths, and not the number of shards. It keeps the usage
@@ -23,6 +26,8 @@ type UsageCache struct {
 	parts         map[keyRange]Usage
 	refreshedAt   time.Time
 	refreshCursor int
+	// activeRefreshCount is the number of refreshes that are left before the idle ones.
+	activeRefreshCount int
 }
 
 // NewUsageCache returns an empty UsageCache.
@@ -85,14 +90,25 @@ func (u *UsageCache) dropOutdatedParts(partsByPrefix [][]keyRange, changedPaths 
 			kept[part] = usage
 		}
 	}
-	if u.parts = kept; time.Since(u.refreshedAt) < refreshInterval {
+	if u.parts = kept; slices.ContainsFunc(parts, u.isMissing) {
+		u.activeRefreshCount = max(len(parts)/refreshPartCount+1, minActiveRefreshCount)
+	}
+	if time.Since(u.refreshedAt) < refreshInterval {
 		return
 	}
-	u.refreshedAt = time.Now()
-	for range min(refreshPartCount, len(parts)) {
+	partCount := idleRefreshPartCount
+	if u.refreshedAt = time.Now(); u.activeRefreshCount > 0 {
+		partCount, u.activeRefreshCount = refreshPartCount, u.activeRefreshCount-1
+	}
+	for range min(partCount, len(parts)) {
 		u.refreshCursor = (u.refreshCursor + 1) % len(parts)
 		delete(u.parts, parts[u.refreshCursor])
 	}
+}
+
+func (u *UsageCache) isMissing(part keyRange) bool {
+	_, isMeasured := u.parts[part]
+	return !isMeasured
 }
 
 // measureMissingParts calls the shards of the parts that have no usage and are not in isAsked, and reports whether there
@@ -100,7 +116,7 @@ func (u *UsageCache) dropOutdatedParts(partsByPrefix [][]keyRange, changedPaths 
 func (u *UsageCache) measureMissingParts(ctx context.Context, partsByPrefix [][]keyRange, isAsked map[keyRange]bool) bool {
 	var missing []keyRange
 	for _, part := range slices.Concat(partsByPrefix...) {
-		if _, isMeasured := u.parts[part]; !isMeasured && !isAsked[part] {
+		if u.isMissing(part) && !isAsked[part] {
 			missing, isAsked[part] = append(missing, part), true
 		}
 	}

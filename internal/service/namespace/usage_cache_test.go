@@ -47,9 +47,14 @@ func TestUsageCacheCallsOnlyChangedShardsAndAFixedNumberOfOthers(t *testing.T) {
 			for range shardCount/refreshPartCount + 2 {
 				time.Sleep(refreshInterval)
 				measureBytes(nil, nil)
-				require.Equal(t, refreshPartCount, callCount)
+				require.LessOrEqual(t, callCount, refreshPartCount)
 			}
 			require.EqualValues(t, 10, measureBytes(nil, nil))
+			for range minActiveRefreshCount {
+				time.Sleep(refreshInterval)
+				measureBytes(nil, nil)
+			}
+			require.Equal(t, idleRefreshPartCount, callCount)
 
 			bytesByStart[shards[200].Start], unavailable = 20, shards[200].ID
 			require.Empty(t, cache.Measure(t.Context(), all, nil, []core.Path{core.Path(shards[200].Start)}))
