@@ -11,7 +11,7 @@ set -euo pipefail
 directory=$(realpath "$1") fleet=$(dirname "$0")/fleet.sh
 # shellcheck source=/dev/null
 source "$directory/env"
-readonly idle_seconds=20
+readonly idle_seconds=60 # two periods of the idle heartbeats
 
 # print_counters prints the calls that each node has sent, and its CPU time.
 print_counters() {
