@@ -31,6 +31,24 @@ A tar stream that ends between two members looks complete to GNU tar. After a fa
 The limit needs a sum that processes share. A scan at each start would cost more than a cached read. The sum is instead the size of one file, to which a process appends a byte for each
 64 KiB before it writes them. A killed process thus leaves nothing uncounted, and an overestimate only brings the next scan forward. That scan evicts down to three quarters.
 
+We first let evictions run without a lock. Two at once each overwrote what others had appended, and the test of four concurrent jobs exceeded its limit in 10 of 100 runs on a busy
+machine. An eviction now takes an exclusive `flock`. Nobody waits for it, since its holder may be paused: the others cache nothing meanwhile. The test then passed 200 times.
+
+## The cost of an extraction
+
+These are CPU seconds for one extraction of 48,442 files into tmpfs, from four concurrent jobs on a busy machine. The first column is one run, and the others have two.
+
+| | Before | After | `zstd -d` and `tar` |
+|---|---|---|---|
+| Without a cache | 3.9 | 1.9; 1.9 | 1.8; 2.0 |
+| With all files cached | 2.6 | 1.9; 1.9 | |
+
+The changes were not timed apart. Files are created through plain descriptors, by their path from the staging directory. One probe finds the bits that the umask clears, which spares
+a `stat` for each file and a second pass over the directories. The buffers of blocks are reused.
+
+Over half of what remains is the kernel's creation of the files, which `tar` pays too. No cache that is copied from can therefore be twice as fast on busy cores. A cache of packs would save
+at most the `open` of each cached file, and was not built. An extraction into the previous version avoids that work instead: it scans the target as a save does, and omits what is equal.
+
 ## Hashes of unchanged files
 
 Git trusts the size and times of a file unless it is as new as its index. Each rule below closes a case in which that would hide a change.
@@ -47,14 +65,32 @@ An extraction records its files too: nobody else writes in the staging directory
 
 ## Blocks
 
-With `get -r` of ordinary paths, 20 jobs cost the nodes 51 s of CPU, against 1.2 s for a tar.zst. A client now cuts the members into blocks of 4 MiB or 1,024 entries, and sends each to the
-node that a rendezvous hash of its first file selects. All jobs that read one version thus send equal requests to equal nodes, and each block is assembled once in the cluster.
+With `get -r` of ordinary paths, 20 jobs cost the nodes 51 s of CPU, against 1.2 s for a tar.zst. A client now cuts the members into blocks of at most 4 MiB or 1,024 entries, and sends each to the
+node that a rendezvous hash of its first file selects. All jobs that read one version thus send equal requests to equal nodes, and each block is [assembled once](tree-reads.md) in the cluster.
 
 ## The mount
 
 | Question | Decision |
 |---|---|
 | When are names loaded? | All at the start, in one round trip for each level. A lookup then never waits, and cannot fail. |
-| How is a large file read? | Whole, at its first read. Only the whole has a hash that the client can verify. |
+| How is a large file read? | In [chunks](#chunks-of-large-files), until an eighth of it was downloaded. |
 | Where is the list of the previous job? | At a path of the cluster that the user names. A list in the cache would be useless: an agent that has it also has the files. A default path beside the tree would differ in each run, and may be immutable. |
 | How does a job know that it is mounted? | `mount` runs the job's command. It starts that through `sh`, because a Go process that waits for the `exec` of a file on its own mount can deadlock with its garbage collector. |
+
+### Chunks of large files
+
+A job that read the header of a large image used to wait for all of it. Only a whole file has a hash that the tree states.
+
+| Option | Verdict |
+|---|---|
+| Hashes of chunks in the tree | A new format, a second hash in each save, and the server could not verify them without reading the file. |
+| A node reads the file once, and returns the hashes of its chunks | The first read still waits for the whole file, and one small request would cost a node a terabyte. |
+| A plain `Range` request | The node verifies the blocks, but only TCP covers the way to the client. |
+| **A range from the verified blocks, followed by the node's SHA-256 of it** | Chosen. It detects damage anywhere between the disk and the mount. It trusts the node, as the root's hash does. |
+
+The switch to the whole file after an eighth bounds the bytes that are downloaded twice, and lets a sequential reader stream.
+
+### Without root
+
+The first runs as another user found three faults. A mount that a process still used stayed behind, because only root may detach one. A mount that `fusermount3 -u` had ended exited with
+status 1. In a user namespace, the documented overlay answered `rm -r` with `EIO`, for want of `userxattr`.
