@@ -51,7 +51,7 @@ A tree's link is a `core.File` with the fingerprint and size of the root node, a
 | Subject | Decision |
 |---|---|
 | `du` and usage sums | One item, whose logical size is the root's `TotalSize`. Lists and holds count nothing. |
-| Quotas | `OpenLease` checks the declared size. A tar stream has none, so each request also checks what the lease would then hold: the larger of its files and its leaves. `Link` is checked as any save. Sharing gives no discount. |
+| Quotas | `OpenLease` checks the declared size. A tar stream has none, so each request also checks what the lease would then hold: the larger of its files and its leaves. That counts as an unfinished upload, or many leases could each hold a whole quota. A group's key does not sort under the prefix, so the size is in an empty temporary link beside the parts of S3. `Link` is checked as any save. Sharing gives no discount. |
 | The trash | The trashed link keeps its root ref. A restore is a copy with the evidence of that link, and so includes the check of durability. A caller must opt in with `Target.AcceptsTree`, because S3 and the registry would take the root node for the bytes of a part or a layer. |
 | Retention and immutability | They see one link. A read of any member, and the renewal of a mount's lease, are reads of that link. Use as a base is not. |
 | A tree that is deleted while it is read | The lease keeps it, as a pin keeps a blob. It ends when its token loses `read`. |

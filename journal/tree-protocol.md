@@ -30,6 +30,8 @@ No node keeps state between requests, so each may go to another one, and may be 
 3. It stages the new leaves in parallel requests, with a proof for each changed file, or its bytes below 1 KiB. It repeats the refused leaves with the bytes of the missing files.
 4. It stages the nodes above, and links the root.
 
+A large file is uploaded as zstd frames of 1 MiB. A few kilobytes of those could make a node hash a terabyte of zeros, so the node limits the ratio to 256, and the client pads each frame to a multiple of 4 KiB.
+
 ## Choices
 
 | Option | Verdict |
@@ -37,4 +39,4 @@ No node keeps state between requests, so each may go to another one, and may be 
 | Upload all files first, and then the nodes | Every file would get a hold, and so a second ref and its release. Only files that do not fit into their leaf's request do now. |
 | The server computes the changed files | It spares the download of the old leaves, but finds no moved file, and the new leaves travel once more. |
 | A read returns one result for each file | Each file would be its own zstd frame, which tripled the bytes of a `node_modules` against a tar.zst. |
-| **A read names ranges of entries, and returns one compressed block** | Clients divide a tree at the same entries, so a node can cache the block for all jobs that read that version. |
+| **A read names ranges of entries, and returns one compressed block** | Clients divide a tree at the same entries, so a node can cache the block for all jobs that read it. |

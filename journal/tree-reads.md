@@ -5,7 +5,8 @@
 Twenty jobs that read all of a tree should cost the nodes at most twice the CPU of reading its tar.zst. A tar.zst is one lookup, and bytes that are compressed
 already. A tree is a lookup and a blob for each file, on any host, and each file is its own zstd frame.
 
-**The goal is missed for the first twenty readers, at about three times a tar.zst.** Later readers cost about as much as those of a tar.zst do the first time.
+**The goal is missed for the first twenty readers of a new tree, at about three times a tar.zst.** It is met for those of its next version, if the changes lie in runs, and for later readers.
+[The measurements](tree-measurements.md) have the present figures.
 
 ## Method
 
@@ -36,6 +37,14 @@ verifies each by its SHA-256, so neither the index nor a pin is needed. What the
 
 On 12 nodes any host has a quarter of all files, which flatters the later rounds. A tree whose files came from many saves has shorter runs. A round that finds under a
 fifth ends the guessing, so the worst case is one wasted seek for each file. Neither a large cluster nor such a tree was measured.
+
+## Versions and large files
+
+A key by the request made the first readers of every version pay for all of it, although CI mostly reads a version that differs little from the last. The node now caches two things: the
+hash of a block's contents by its request, and the block by that hash. One reader loads the nodes, as before. The client ends a block where the path's CRC says so, after about 770 entries, so that an
+inserted file moves no later boundary. A scattered change of 3% still touches every block.
+
+A file of 1 to 16 MiB is a block of its own, which holds its stored frames. Each reader used to pin it on all its hosts: 3,000 calls for 20 readers of 18 files. We did not time that change by itself.
 
 ## What did not help
 
