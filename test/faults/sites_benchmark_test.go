@@ -21,7 +21,7 @@ func BenchmarkSites(b *testing.B) {
 	for _, labels := range []string{"zones", "sites", "homes"} {
 		b.Run(labels, func(b *testing.B) {
 			config := testcluster.Config{
-				NodeCount: 5 * siteCount, SiteCount: siteCount, HasDefaultIntervals: true,
+				NodeCount: 5 * siteCount, SiteCount: siteCount, SiteRoundTrip: *siteRoundTrip, HasDefaultIntervals: true,
 				ServeFlags: []string{"--content-cache=0"}, Faults: &faultinject.Config{},
 			}
 			if labels == "zones" {
@@ -29,13 +29,6 @@ func BenchmarkSites(b *testing.B) {
 			}
 			cluster, urls := testcluster.Start(b, config), map[string][]string{}
 			for _, node := range cluster.Nodes {
-				settings := faultinject.Settings{PeerDelay: *siteRoundTrip / 2}
-				for _, peer := range cluster.Nodes {
-					if peer.Site+peer.Zone != node.Site+node.Zone {
-						settings.DelayedPeers = append(settings.DelayedPeers, peer.PeerAddress)
-					}
-				}
-				node.SetFaults(settings)
 				urls[node.Site+node.Zone] = append(urls[node.Site+node.Zone], node.URL)
 			}
 			for site := range urls {

@@ -5,10 +5,12 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
 
@@ -46,11 +48,17 @@ func (h *harness) requireSamples(samples map[string][]byte, nodes []*testcluster
 	}
 }
 
-// cutOffSite requires that the other sites serve all files, also those that the site has just acknowledged, before and
+// cutOffSite requires that the other sites serve all files without their home site, also those that the site has just acknowledged, before and
 // after one of their hosts restarts.
 func (h *harness) cutOffSite() {
 	h.waitForSiteTolerance()
-	isolated, samples := h.listSiteNodes(h.chooseVictim().Site), map[string][]byte{}
+	isolated, samples := h.listSiteNodes(h.chooseNode().Site), map[string][]byte{}
+	_, err := h.RunCommand("home", "set", "--all-paths", "", isolated[0].Site)
+	require.NoError(h.t, err)
+	testcluster.WaitUntil(h.t, func() error {
+		leader := findLeader(h.t, h.Cluster, shard.Namespace, busiestPath)
+		return testcluster.Checkf(slices.Contains(isolated, leader), "%s leads in %s", leader.Name, leader.Site)
+	})
 	connected := h.ListRunningNodes(isolated...)
 	h.saveSamples(samples, isolated[:2])
 	startPartition(h.Cluster, isolateNodes(isolated...))
@@ -77,7 +85,9 @@ func (h *harness) cutOffSite() {
 
 func TestTwoSitesServeWhileTheThirdIsCutOff(t *testing.T) {
 	t.Parallel()
-	h := startConfiguredHarness(t, *firstSeed, testcluster.Config{NodeCount: 9, SiteCount: siteCount, ZoneCount: 2})
+	h := startConfiguredHarness(t, *firstSeed, testcluster.Config{
+		NodeCount: 9, SiteCount: siteCount, ZoneCount: 2, SiteRoundTrip: 20 * time.Millisecond,
+	})
 	h.runFaults(fault{"cut off a site", (*harness).cutOffSite})
 }
 

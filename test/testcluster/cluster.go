@@ -40,8 +40,10 @@ type Config struct {
 	// ZoneCount, if nonzero, assigns the nodes to zones round robin.
 	ZoneCount int
 	// SiteCount does the same for sites. Without a common divisor, each site has several zones.
-	SiteCount  int
-	ServeFlags []string
+	SiteCount int
+	// SiteRoundTrip delays the calls and messages between sites. It needs Faults.
+	SiteRoundTrip time.Duration
+	ServeFlags    []string
 	// HasDefaultIntervals omits shortIntervalFlags.
 	HasDefaultIntervals bool
 	// HasSecretFiles gives each node its own --secret-file instead of the environment variable.

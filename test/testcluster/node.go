@@ -66,7 +66,7 @@ func (n *Node) Start() {
 	}
 	if c.config.Faults != nil {
 		config := *c.config.Faults
-		config.Socket, config.Settings = n.getSocketPath(), n.faults
+		config.Socket, config.Settings = n.getSocketPath(), n.addSiteDelay(n.faults)
 		require.NoError(c.t, os.RemoveAll(config.Socket))
 		encoded, err := json.Marshal(config)
 		require.NoError(c.t, err)
@@ -217,11 +217,21 @@ func (n *Node) InspectProcess() procfs.Proc {
 	return process
 }
 
+// addSiteDelay applies Config.SiteRoundTrip to the nodes in other sites, or without sites in other zones.
+func (n *Node) addSiteDelay(settings faultinject.Settings) faultinject.Settings {
+	for _, peer := range n.cluster.Nodes {
+		if roundTrip := n.cluster.config.SiteRoundTrip; roundTrip > 0 && cmp.Or(peer.Site, peer.Zone) != cmp.Or(n.Site, n.Zone) {
+			settings.DelayedPeers, settings.PeerDelay = append(settings.DelayedPeers, peer.PeerAddress), roundTrip/2
+		}
+	}
+	return settings
+}
+
 // SetFaults replaces the injected faults. They persist across restarts.
 func (n *Node) SetFaults(settings faultinject.Settings) {
 	n.faults = settings
 	WaitUntil(n.cluster.t, func() error {
-		if err := n.callInjector("SetSettings", settings, &struct{}{}); n.IsRunning() {
+		if err := n.callInjector("SetSettings", n.addSiteDelay(settings), &struct{}{}); n.IsRunning() {
 			return err
 		}
 		return nil
