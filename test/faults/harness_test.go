@@ -69,8 +69,8 @@ func startCluster(t testing.TB, nodeCount int, flags ...string) *testcluster.Clu
 	})
 }
 
-func startHarness(t *testing.T, seed uint64, nodeCount int, flags ...string) *harness {
-	return startConfiguredHarness(t, seed, testcluster.Config{NodeCount: nodeCount, ServeFlags: flags})
+func startHarness(t *testing.T, seed uint64, nodeCount int) *harness {
+	return startConfiguredHarness(t, seed, testcluster.Config{NodeCount: nodeCount})
 }
 
 func startConfiguredHarness(t *testing.T, seed uint64, config testcluster.Config) *harness {
