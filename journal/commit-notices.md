@@ -36,6 +36,8 @@ A `Commit` may already be sent by anyone at any time, so a notice cannot harm st
 
 The tail of new saves is now that of duplicates, which notices do not affect. We did not measure them on real processes.
 
+At first only offers were hedged. On 400 hosts, 25 nodes had become slow within a minute, which would leave up to a sixth of the groups without offers. Their saves now get notices too.
+
 ## The price
 
 A save by hash that misses, and whose size is unknown or at most 64 KiB, makes a second linearizable read, and fails if that shard is unavailable. The advisory misses of `put -r` do not.

@@ -14,6 +14,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 // commitDelayer adds leaderDelay to the Commits that the first node sends, and counts those of all nodes.
@@ -39,13 +40,13 @@ type lateCommitCluster struct {
 	contentCount *int
 }
 
-func runWithLateCommits(t *testing.T, test func(lateCommitCluster)) {
+func runWithLateCommits(t *testing.T, test func(lateCommitCluster), options ...nodetest.Option) {
 	commitCount := new(atomic.Int64)
 	runOfferCluster(t, func(c testCluster, _ *saveCalls) {
 		test(lateCommitCluster{c, commitCount, new(int)})
-	}, func(config *node.Config) {
+	}, append(options, func(config *node.Config) {
 		config.Transport = commitDelayer{config.Transport, config.Host == "host-0", commitCount}
-	})
+	})...)
 }
 
 // createContent returns new content whose index shard the first node does not lead.
@@ -85,6 +86,14 @@ func TestContentWithALateCommitIsFoundByItsHash(t *testing.T) {
 			c.requireContent(2, "duplicate", data)
 		}
 	})
+}
+
+// No group of three spans two zones, so nothing is offered.
+func TestLateCommitIsHedgedWithoutAnOffer(t *testing.T) {
+	runWithLateCommits(t, func(c lateCommitCluster) {
+		_, err := c.getVolume(1).Link(c.Context(), newLink("duplicate", c.saveBeforeCommit("new")))
+		require.NoError(c, err)
+	}, func(config *node.Config) { config.Zone = fmt.Sprint(config.Host < "host-4") })
 }
 
 func TestLateCommitListsThreeReplicasAndItsNoticeIsRemoved(t *testing.T) {

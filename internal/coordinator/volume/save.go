@@ -125,8 +125,8 @@ type save struct {
 
 	// offerNodes belongs to stepOffer.
 	offerNodes []core.NodeID
-	// isOfferSealed holds from then until the commit of those blobs starts.
-	isOfferSealed bool
+	// hedgesCommit lets a notice replace the first Commit (save_notice.go).
+	hedgesCommit bool
 	// extra is that of the last seal, until the index has listed the other blobs.
 	extra *upload.ExtraReplica
 

@@ -49,8 +49,8 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 		v.sendLinks(ctx, saves)
 		v.joinCalls(ctx, performed.step, saves)
 	case stepCommit:
-		if saves[0].isOfferSealed { // alone in its lane
-			v.commitOffered(ctx, saves[0])
+		if saves[0].hedgesCommit { // alone in its lane
+			v.commitHedged(ctx, saves[0])
 			return
 		}
 		for position, result := range v.index.CommitAll(ctx, batching.Map(saves, (*save).buildAcquisition)) {

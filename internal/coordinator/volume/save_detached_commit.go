@@ -26,7 +26,7 @@ func (v *Volume) detachCommits(saves []*save) (detached []*save) {
 			Volume: v, job: background, next: stepCommit, isOnlyCommit: true,
 			claim: s.claim, size: s.size, entry: s.entry, link: s.link, extra: s.extra, ownTurns: s.ownTurns,
 		})
-		s.next, s.isCommitDetached, s.isOfferSealed, s.extra, s.ownTurns = stepLink, true, false, nil, [turnKindCount]*turn{}
+		s.next, s.isCommitDetached, s.hedgesCommit, s.extra, s.ownTurns = stepLink, true, false, nil, [turnKindCount]*turn{}
 	}
 	return detached
 }

@@ -10,12 +10,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
 
-// This file lets a save that was offered continue without a late index leader, and keeps its content findable by hash.
+// This file lets a single small save continue without a late index leader, and keeps its content findable by hash.
 
-// commitOffered is stepCommit for s alone. After a notice it advances s, and continues the Commit without it.
-func (v *Volume) commitOffered(ctx context.Context, s *save) {
+// commitHedged is stepCommit for s alone. After a notice it advances s, and continues the Commit without it.
+func (v *Volume) commitHedged(ctx context.Context, s *save) {
 	acquisition, extra := s.buildAcquisition(), s.extra
-	s.extra, s.isOfferSealed = nil, false
+	s.extra, s.hedgesCommit = nil, false
 	commitCtx, cancel := v.config.Content.Group.BindContext(context.WithoutCancel(ctx))
 	defer cancel()
 	detach := context.AfterFunc(ctx, cancel)

@@ -30,6 +30,8 @@ func (s *save) prepareOffer() bool {
 		!s.config.Router.Endpoint().Versions().IsActive(core.Version5) {
 		return false
 	}
+	size := core.BlobSize{StoredBytes: s.size, IsSmall: true}
+	s.hedgesCommit = s.config.Content.CountInitialReplicas(size) > redundancy.MinReplicaCount // also if no offer follows
 	shards := s.config.Router.Map()
 	descriptor, _ := shards.Lookup(shard.Index, index.EncodeKey(s.claim.Fingerprint))
 	voters := make([]core.NodeID, 0, len(descriptor.Replicas))
@@ -41,7 +43,7 @@ func (s *save) prepareOffer() bool {
 	if len(voters)*shards.EstimateCount(shard.Index) < s.config.Router.Endpoint().CountMembers() {
 		return false // A few hosts would get all small content.
 	}
-	s.offerNodes = s.config.Content.ChooseOfferNodes(s.claim.Fingerprint, voters, core.BlobSize{StoredBytes: s.size, IsSmall: true})
+	s.offerNodes = s.config.Content.ChooseOfferNodes(s.claim.Fingerprint, voters, size)
 	return s.offerNodes != nil && s.checkReserve(s.job.ctx, s.target, s.claim.Fingerprint) == nil &&
 		s.tryReserve() && s.acquireTurn() == nil
 }
@@ -56,7 +58,6 @@ func (s *save) acceptOffer(offered upload.OfferResult) step {
 	if offered.Sealed.Err == nil {
 		coverage.Mark("offer was sealed")
 		s.runCounts[stepSeal]++
-		s.isOfferSealed = true
 		return s.acceptSeal(offered.Sealed)
 	}
 	// The save must not wait for a claim while it has the turn.

@@ -103,7 +103,7 @@ func (s *save) chooseLane(next step) lane {
 	shards := s.config.Router.Map()
 	switch next {
 	case stepLookUp, stepRefresh, stepRenew, stepRecheck, stepCommit:
-		if next == stepCommit && s.isOfferSealed {
+		if next == stepCommit && s.hedgesCommit {
 			break
 		}
 		return lane{step: next, shard: shards.FindID(shard.Index, index.EncodeKey(s.claim.Fingerprint))}
