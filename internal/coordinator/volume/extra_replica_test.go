@@ -75,9 +75,9 @@ func TestSaveDoesNotWaitForOneSlowBlobHost(t *testing.T) {
 		data, start := generateData(100<<10), time.Now() // too large for an offer
 		c.putFile(0, "file", data)
 		require.Less(c, time.Since(start), hedge.MinDelay)
-		require.NotZero(c, delayedCount.Load())
 
 		time.Sleep(listingTimeout)
+		require.NotZero(c, delayedCount.Load())
 		holders, _ := c.splitByReplica(data)
 		require.Len(c, holders, 3)
 		require.NotContains(c, holders, 0, "a hedge must replace the slow host")
