@@ -78,7 +78,7 @@ func (c *call) getActionResult(ctx context.Context, request *remote.GetActionRes
 	}
 	// The client replaces an invalid result after a miss, but not after an error.
 	isInvalid := errors.Is(err, core.ErrInvalid) && !errors.Is(err, core.ErrVersionInactive)
-	if isInvalid || errors.Is(err, core.ErrTooLarge) || errors.Is(err, core.ErrCorrupt) {
+	if isInvalid || errors.Is(err, volume.ErrIsTree) || errors.Is(err, core.ErrTooLarge) || errors.Is(err, core.ErrCorrupt) {
 		err = fmt.Errorf("%w: the result at %q is unusable: %s", core.ErrNotFound, c.path, err.Error())
 	}
 	return result, err

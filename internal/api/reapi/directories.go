@@ -16,7 +16,7 @@ import (
 const (
 	// maxDirectorySize lets a Directory fit in a response.
 	maxDirectorySize = maxMessageSize - 1<<10
-	// maxDirectoryCount bounds the distinct directories below one root.
+	// maxDirectoryCount bounds the distinct directories of a traversal.
 	maxDirectoryCount = 1 << 19
 	// pendingDirectoryCost is the memory of a directory in the queue and in the set of a traversal.
 	pendingDirectoryCost = 192
@@ -26,11 +26,14 @@ const (
 // directoryVisitor gets a directory, or an empty one and core.ErrNotFound.
 type directoryVisitor func(blob digest, directory *remote.Directory, err error) error
 
-// walkDirectories visits root and each distinct directory below it once, breadth first.
-func (c *call) walkDirectories(ctx context.Context, opened instance, root digest, visit directoryVisitor) error {
-	isQueued, queueMemory := map[digest]bool{root: true}, admission.NewReservation(ctx)
+// walkDirectories visits the distinct roots and each distinct directory below them once, breadth first.
+func (c *call) walkDirectories(ctx context.Context, opened instance, roots []digest, visit directoryVisitor) error {
+	isQueued, queueMemory := map[digest]bool{}, admission.NewReservation(ctx)
 	defer queueMemory.Release()
-	for level := []digest{root}; len(level) > 0; {
+	for _, root := range roots {
+		isQueued[root] = true
+	}
+	for level := roots; len(level) > 0; {
 		var nextLevel []digest
 		queueChildren := func(blob digest, directory *remote.Directory, err error) error {
 			if err := queueMemory.Grow(ctx, int64(len(directory.GetDirectories()))*pendingDirectoryCost); err != nil {
@@ -48,7 +51,7 @@ func (c *call) walkDirectories(ctx context.Context, opened instance, root digest
 				}
 			}
 			if len(isQueued) > maxDirectoryCount {
-				return fmt.Errorf("%w: root %s has more than %d directories", core.ErrTooLarge, root, maxDirectoryCount)
+				return fmt.Errorf("%w: the tree has more than %d directories", core.ErrTooLarge, maxDirectoryCount)
 			}
 			return visit(blob, directory, err)
 		}
@@ -109,7 +112,7 @@ func (c *call) sendTree(ctx context.Context, request *remote.GetTreeRequest) err
 	}
 	page, pageSize, hasStarted := &remote.GetTreeResponse{}, int64(0), request.GetPageToken() == ""
 	pageMemory := admission.NewReservation(ctx)
-	err = c.walkDirectories(ctx, opened, root, func(blob digest, directory *remote.Directory, err error) error {
+	err = c.walkDirectories(ctx, opened, []digest{root}, func(blob digest, directory *remote.Directory, err error) error {
 		if err != nil && blob == root {
 			return err
 		}

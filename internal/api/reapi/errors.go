@@ -21,6 +21,7 @@ var codesByClass = map[string]codes.Code{
 	"outcome_unknown":       codes.Unavailable,
 	"unavailable":           codes.Unavailable,
 	"overloaded":            codes.Unavailable,
+	"content_missing":       codes.Unavailable, // It was deleted during the call.
 	"incomplete_body":       codes.Unavailable,
 	"invalid_argument":      codes.InvalidArgument,
 	"invalid_path":          codes.InvalidArgument,

@@ -1,9 +1,11 @@
 package reapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	remote "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -54,7 +56,16 @@ func listOutputs(result *remote.ActionResult) (listed outputs, firstErr error) {
 			addBlob(&listed.trees, directory.GetPath(), directory.GetTreeDigest())
 		}
 	}
+	listed.trees, listed.roots = removeDuplicates(listed.trees), removeDuplicates(listed.roots)
 	return listed, firstErr
+}
+
+// removeDuplicates keeps a small result from making a node read one large tree thousands of times.
+func removeDuplicates(blobs []digest) []digest {
+	slices.SortFunc(blobs, func(a, b digest) int {
+		return cmp.Or(bytes.Compare(a.fingerprint[:], b.fingerprint[:]), cmp.Compare(a.size, b.size))
+	})
+	return slices.Compact(blobs)
 }
 
 // keepOutputs keeps the result at c.path, and all blobs that it names directly or through its directories. It returns
@@ -65,14 +76,12 @@ func (c *call) keepOutputs(ctx context.Context, opened instance, result *remote.
 		return err
 	}
 	keeper := &blobKeeper{call: c, instance: opened, pending: append(listed.files, listed.trees...)}
-	for _, root := range listed.roots {
-		err := c.walkDirectories(ctx, opened, root, func(blob digest, directory *remote.Directory, err error) error {
-			keeper.pending = append(keeper.pending, blob)
-			return cmp.Or(err, keeper.addFiles(ctx, directory))
-		})
-		if err != nil {
-			return err
-		}
+	err = c.walkDirectories(ctx, opened, listed.roots, func(blob digest, directory *remote.Directory, err error) error {
+		keeper.pending = append(keeper.pending, blob)
+		return cmp.Or(err, keeper.addFiles(ctx, directory))
+	})
+	if err != nil {
+		return err
 	}
 	for trees := range batching.SplitBySize(listed.trees, maxBatchSize, func(tree digest) int64 { return tree.size }) {
 		if err := keeper.addTrees(ctx, trees); err != nil {
