@@ -2,6 +2,7 @@ package reapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,17 +41,23 @@ func (c *call) openAction(request actionRequest, grants auth.Grant) (instance, e
 	return opened, nil
 }
 
-// updateActionResult does not look for the outputs, because each hit does.
+// updateActionResult saves the inlined outputs as blobs. It does not look for the others, because each hit does.
 func (c *call) updateActionResult(ctx context.Context, request *remote.UpdateActionResultRequest) (*remote.ActionResult, error) {
-	if _, err := c.openAction(request, auth.Write); err != nil {
+	opened, err := c.openAction(request, auth.Write)
+	if err != nil {
 		return nil, err
 	}
 	result := request.GetActionResult()
 	if result == nil {
 		return nil, fmt.Errorf("%w: action_result is missing", core.ErrInvalid)
 	}
-	if _, err := listOutputs(result); err != nil {
+	listed, err := listOutputs(result)
+	if err != nil {
 		return nil, err
+	}
+	itemErrs, err := c.saveBlobs(ctx, opened, listed.inlined, int64(proto.Size(result)))
+	if err := cmp.Or(err, cmp.Or(itemErrs...)); err != nil {
+		return nil, fmt.Errorf("inlined output: %w", err)
 	}
 	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(result)
 	if err != nil {

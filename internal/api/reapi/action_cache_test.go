@@ -23,13 +23,14 @@ func TestHitRequiresAndKeepsEveryBlobThatItNames(t *testing.T) {
 	child := encodeMessage(t, newDirectory("below"))
 	root := encodeMessage(t, newDirectory("above", computeDigest(child)))
 	blobs := [][]byte{tree, child, root}
-	for _, text := range []string{"file", "stdout", "stderr", "in root", "in child", "above", "below"} {
+	for _, text := range []string{"file", "stdout", "stderr", "in root", "in child", "above", "below", "inlined"} {
 		blobs = append(blobs, []byte(text))
 	}
 	result := &remote.ActionResult{
 		OutputFiles: []*remote.OutputFile{
 			{Path: "file", Digest: computeDigest([]byte("file"))},
 			{Path: "empty", Digest: computeDigest(nil)},
+			{Path: "without digest", Contents: []byte("without digest")},
 			{Path: "inlined", Digest: computeDigest([]byte("inlined")), Contents: []byte("inlined")},
 		},
 		OutputDirectories: []*remote.OutputDirectory{
@@ -84,6 +85,22 @@ func TestResultIsReplacedAndItsOutputsAreInlinedOnRequest(t *testing.T) {
 	files := result.GetOutputFiles()
 	require.Equal(t, [][]byte{[]byte("stdout"), nil, nil, []byte("requested"), nil},
 		[][]byte{result.GetStdoutRaw(), result.GetStderrRaw(), files[0].GetContents(), files[1].GetContents(), files[2].GetContents()})
+}
+
+func TestInlinedOutputsAreVerifiedAndBecomeBlobs(t *testing.T) {
+	c := startHarness(t).newClient(0, readWrite)
+	file, stdout := []byte("file"), []byte("stdout")
+	result := &remote.ActionResult{
+		OutputFiles:  []*remote.OutputFile{{Path: "file", Digest: computeDigest(file), Contents: []byte("evil")}},
+		StdoutDigest: computeDigest(stdout), StdoutRaw: stdout, StderrRaw: []byte("without digest"),
+	}
+	requireCode(t, codes.InvalidArgument, c.UpdateResult(c.ctx, "action", result))
+	result.OutputFiles[0].Contents = file
+	require.NoError(t, c.UpdateResult(c.ctx, "action", result))
+	require.Empty(t, c.listMissing(computeDigest(file), computeDigest(stdout)))
+	actual, err := c.GetResult(c.ctx, "action")
+	require.NoError(t, err)
+	require.True(t, proto.Equal(result, actual))
 }
 
 func TestInvalidResultIsRefusedOrIsAMiss(t *testing.T) {

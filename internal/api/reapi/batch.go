@@ -63,18 +63,27 @@ func (c *call) updateBlobs(ctx context.Context, request *remote.BatchUpdateBlobs
 		return nil, fmt.Errorf("%w: the batch has %d bytes, and %d after decompression; the limits are %d and %d",
 			core.ErrTooLarge, sentSize, contentSize, maxBatchSize, maxInflatedBatchSize)
 	}
+	errs, err := c.saveBlobs(ctx, opened, request.GetRequests(), contentSize)
+	response := &remote.BatchUpdateBlobsResponse{}
+	for index, itemErr := range errs {
+		response.Responses = append(response.Responses,
+			&remote.BatchUpdateBlobsResponse_Response{Digest: request.GetRequests()[index].GetDigest(), Status: c.describeOutcome(itemErr)})
+	}
+	return response, err
+}
+
+// saveBlobs returns the error of each of items, whose contents have contentSize bytes.
+func (c *call) saveBlobs(
+	ctx context.Context, opened instance, items []*remote.BatchUpdateBlobsRequest_Request, contentSize int64,
+) (itemErrs []error, _ error) {
 	memory := admission.NewReservation(ctx)
-	if err := reserveBatch(ctx, &memory, opened, len(request.GetRequests()), contentSize); err != nil {
+	if err := reserveBatch(ctx, &memory, opened, len(items), contentSize); err != nil {
 		return nil, err
 	}
-	response := &remote.BatchUpdateBlobsResponse{}
-	for items := range slices.Chunk(request.GetRequests(), maxBatchLength) {
-		for index, err := range c.saveItems(ctx, opened, items) {
-			response.Responses = append(response.Responses,
-				&remote.BatchUpdateBlobsResponse_Response{Digest: items[index].GetDigest(), Status: c.describeOutcome(err)})
-		}
+	for batch := range slices.Chunk(items, maxBatchLength) {
+		itemErrs = append(itemErrs, c.saveItems(ctx, opened, batch)...)
 	}
-	return response, nil
+	return itemErrs, nil
 }
 
 func (c *call) saveItems(ctx context.Context, opened instance, items []*remote.BatchUpdateBlobsRequest_Request) []error {

@@ -26,9 +26,11 @@ const (
 type outputs struct {
 	// files have no references, trees are Tree messages, and roots are Directory messages.
 	files, trees, roots []digest
+	// inlined has those of files whose content is in the result too.
+	inlined []*remote.BatchUpdateBlobsRequest_Request
 }
 
-// listOutputs validates the digests of result. It omits the outputs whose content is inlined.
+// listOutputs validates the digests of result.
 func listOutputs(result *remote.ActionResult) (listed outputs, firstErr error) {
 	addBlob := func(blobs *[]digest, name string, encoded *remote.Digest) {
 		blob, err := parseDigest(encoded)
@@ -37,16 +39,18 @@ func listOutputs(result *remote.ActionResult) (listed outputs, firstErr error) {
 		}
 		*blobs = append(*blobs, blob)
 	}
-	if result.GetStdoutDigest() != nil && len(result.GetStdoutRaw()) == 0 {
-		addBlob(&listed.files, "stdout", result.GetStdoutDigest())
-	}
-	if result.GetStderrDigest() != nil && len(result.GetStderrRaw()) == 0 {
-		addBlob(&listed.files, "stderr", result.GetStderrDigest())
-	}
-	for _, file := range result.GetOutputFiles() {
-		if len(file.GetContents()) == 0 {
-			addBlob(&listed.files, file.GetPath(), file.GetDigest())
+	addFile := func(name string, encoded *remote.Digest, content []byte, isOptional bool) {
+		if encoded != nil || len(content) == 0 && !isOptional {
+			addBlob(&listed.files, name, encoded)
 		}
+		if encoded != nil && len(content) > 0 {
+			listed.inlined = append(listed.inlined, &remote.BatchUpdateBlobsRequest_Request{Digest: encoded, Data: content})
+		}
+	}
+	addFile("stdout", result.GetStdoutDigest(), result.GetStdoutRaw(), true)
+	addFile("stderr", result.GetStderrDigest(), result.GetStderrRaw(), true)
+	for _, file := range result.GetOutputFiles() {
+		addFile(file.GetPath(), file.GetDigest(), file.GetContents(), false)
 	}
 	for _, directory := range result.GetOutputDirectories() {
 		if directory.GetRootDirectoryDigest() != nil {

@@ -49,19 +49,19 @@ type partialUpload struct {
 	size  int64
 }
 
-// loadUpload finds the parts of blob that start below endOffset.
-func (c *call) loadUpload(ctx context.Context, blob resource, endOffset int64) (*partialUpload, error) {
+// loadUpload finds the parts of blob.
+func (c *call) loadUpload(ctx context.Context, blob resource) (*partialUpload, error) {
 	key := sha256.Sum256([]byte(c.session.GetToken().ID + "/" + blob.uploadID))
 	u := &partialUpload{
 		session: c.session, blob: blob, prefix: namespace.FormatPartPrefix(blob.getPath()) + core.Path(fmt.Sprintf("blob-%x-", key[:16])),
 	}
 	err := c.session.OpenState(access.StateScope{Prefix: u.prefix, Owner: blob.getPath(), Grants: auth.Write})
-	if err != nil || endOffset == 0 {
+	if err != nil {
 		return u, err
 	}
 	listing, err := c.session.List(ctx, core.ListRequest{Prefix: u.prefix})
 	for _, part := range listing.Files {
-		if part.Path == u.getNextPath() && u.size < endOffset {
+		if part.Path == u.getNextPath() {
 			u.addPart(part)
 		}
 	}
@@ -83,7 +83,7 @@ func (c *call) findCommittedSize(ctx context.Context, blob resource) (int64, err
 	if !blob.isResumable() {
 		return 0, nil
 	}
-	u, err := c.loadUpload(ctx, blob, blob.size)
+	u, err := c.loadUpload(ctx, blob)
 	return u.size, err
 }
 
@@ -110,15 +110,21 @@ func (c *call) saveResumableBlob(ctx context.Context, blob resource, request *vo
 	if err := c.session.CheckQuota(ctx, request.Path, blob.size); err != nil {
 		return err
 	}
-	u, err := c.loadUpload(ctx, blob, offset)
+	u, err := c.loadUpload(ctx, blob)
 	if err != nil {
 		return err
-	} else if u.size != offset {
+	} else if offset < 0 || offset > u.size {
 		return newOffsetError(offset, u.size)
+	}
+	// The committed size must never decrease, so an attempt that starts below it replaces no part.
+	if _, err := io.CopyN(io.Discard, request.Body, u.size-offset); errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: the upload of blob %s ends below its committed size %d", core.ErrSizeMismatch, blob.digest, u.size)
+	} else if err != nil {
+		return err
 	}
 
 	ctx = context.WithoutCancel(ctx)
-	body := &partBody{reader: request.Body, remainingSize: blob.size - offset}
+	body := &partBody{reader: request.Body, remainingSize: blob.size - u.size}
 	target := volume.Target{Path: u.getNextPath(), Lifetime: partLifetime, UploadOwner: request.Path}
 	namespace.SetUploadMark(&target.Attributes)
 	part, err := c.session.Put(ctx, volume.PutRequest{Target: target, Body: body, Size: core.UnknownSize})

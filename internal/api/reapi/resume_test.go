@@ -57,6 +57,14 @@ func TestLargeUploadContinuesOnOtherNodesInEitherForm(t *testing.T) {
 	_, err = second.startUpload(splitResumption(name, offset+1, data[offset+1:])...).CloseAndRecv()
 	requireCode(t, codes.InvalidArgument, err)
 
+	response, err = first.startUpload(splitUpload(name, data)[:2]...).CloseAndRecv()
+	require.NoError(t, err)
+	require.Equal(t, offset, response.GetCommittedSize(), "a restart must not lower the committed size")
+	response, err = first.startUpload(splitUpload(name, data)[:101]...).CloseAndRecv()
+	require.NoError(t, err)
+	offset += 64 << 10
+	require.Equal(t, offset, response.GetCommittedSize())
+
 	// The messages exceed the windows of flow control, so the node has read some before the connection closes.
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
