@@ -33,18 +33,42 @@ That directory and one of 2,000 files of 300 kB then had 988 refusals together, 
 ## Measurements
 
 `scripts/measure-build-cache.sh`, on 32 virtual AMD EPYC cores with one disk: 16 for the client, and 16 for bazel-remote 2.6.4 or for all nodes. Bazel 9.0.0 ran 670
-actions that copy 952 MB of Go archives, against 4 nodes. The systems alternated, on an empty cache each time.
+actions that copy 952 MB of Go archives, against 4 nodes. The systems alternated, on an empty cache each time. Other tenants of the host delayed its cores.
 
-| Build, first version | dedupvol, s | bazel-remote, s |
+| Build, first version | dedupvol, s | bazel-remote, s | dedupvol, MB up and down | bazel-remote, MB |
+|---|---|---|---|---|
+| Cold | 4.90, 3.84, 3.75 | 4.09, 3.89, 4.33 | 237.5, 0.98 | 237.4, 0.59 |
+| Warm, all outputs | 1.88, 1.81, 1.84 | 1.59, 1.24, 1.25 | 0.55, 200.4 | 0.50, 200.2 |
+| Warm, no outputs | 0.77, 0.70, 0.64 | 0.77, 0.65, 0.78 | 0.34, 0.25 | 0.34, 0.24 |
+| New keys, identical outputs | 2.26, 2.23, 2.21 | 2.19, 2.12, 2.71 | 2.05, 0.53 | 1.98, 0.48 |
+
+**The bytes meet their goal, and the warm build misses its time by 0.3 to 0.6 s.** My guess was `net/http`, which makes a system call for each frame of 16 KiB, and
+prepares the next only afterwards. A queue that sends many frames at once raised 16 downloads of 1 MB on one connection from 419, 454 and 370 MB/s to 595, 475 and 549,
+with client and nodes on 4 busy cores. It did not visibly shorten the build. That second run had 999 MB, and its cores waited for the host almost four times as long:
+
+| Build, with the queue | dedupvol, s | bazel-remote, s |
 |---|---|---|
-| Cold | 4.90, 3.84, 3.75 | 4.09, 3.89, 4.33 |
-| Warm, all outputs | 1.88, 1.81, 1.84 | 1.59, 1.24, 1.25 |
-| Warm, no outputs | 0.77, 0.70, 0.64 | 0.77, 0.65, 0.78 |
-| New keys, identical outputs | 2.26, 2.23, 2.21 | 2.19, 2.12, 2.71 |
+| Cold | 5.05, 3.82, 8.15 | 3.75, 8.30, 7.05 |
+| Warm, all outputs | 1.99, 1.86, 2.36 | 1.40, 2.15, 1.92 |
+| Warm, no outputs | 0.93, 1.24, 1.05 | 0.62, 0.91, 0.99 |
+| New keys, identical outputs | 2.44, 5.11, 3.78 | 2.21, 4.20, and one that the run's timeout ended |
 
-The worst gap was the download. `net/http` makes a system call for each frame of 16 KiB, and prepares the next only afterwards. A queue that sends many frames
-at once raised 16 downloads of 1 MB on one connection from 419, 454 and 370 MB/s to 595, 475 and 549, with client and nodes on 4 busy cores.
+For `FindMissingBlobs`, 48 clients sent calls of 1,000 digests over 50,000 blobs, with a skew and 5% misses, and checked each answer. The 12 nodes shared 16 cores.
+
+| Thousand digests/s, by time after the upload | 0-5 s | 5-10 s | 10-15 s | 15-20 s | 20-25 s |
+|---|---|---|---|---|---|
+| Run 1 | 425 | 687 | 699 | 768 | 869 |
+| Run 2 | 656 | 844 | 858 | 660 | 689 |
+| Run 3 | 531 | 805 | 899 | 793 | 873 |
+
+bazel-remote, which answers from memory, reached 843 to 909 in one run. Two earlier runs of only the first 4 s gave 640 and 299, against its 682 and 766. A minute
+after the upload, a profile showed the load on all 12 nodes, at 13 µs for each digest, of which Pebble's lookups were a third. A cache that exceeds Pebble's
+block cache was not measured.
 
 ## What remains
 
-A node decodes and hashes each block before it sends the stored frame, and bazel-remote verifies nothing: 4.4 against 0.8 CPU seconds in the warm build.
+- A node decodes and hashes each block before it sends the stored frame, and bazel-remote sends its frames unread: 4.4 against 0.8 CPU seconds in the warm build. Spread over
+  Bazel's 16 jobs, that would explain about half of the gap. Clients verify the digest too, but a node that sent unverified blocks could not switch to another replica.
+- Small calls cost more. With blobs of 4 kB in one run, 48 clients read 7,000 a second against 17,400, and wrote 2,400 against 3,200. One client took 1.8 against 0.5 ms
+  to read, and 6.0 against 2.8 ms to write. `net/http` and grpc-go's handler transport are about a third of a read's CPU time.
+- A burst of uploads raised a node's peak memory to 1.2 GB.
