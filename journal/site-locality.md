@@ -8,6 +8,20 @@ them for each that it restored.
 The least that a save can take is two round trips: one to seal in a second site, and one for the quorum of its link. A linearizable read needs four of six voters, and so one.
 Nothing else may leave the site.
 
+## Result
+
+`go test ./test/faults -run '^$' -bench Sites -benchtime 1x` runs 15 processes in three data centers, with 60 ms added to their calls and messages and no content cache. Each sends 30 saves of
+16 KiB a second under its own prefix, with their reads and deletes. These are the ranges of three runs on a shared 32-core VM, as p50; p99 in ms.
+
+| The nodes know the data centers as | New | Duplicate | Read | Delete |
+|---|---|---|---|---|
+| Zones | 189; 211–216 | 186–187; 206–252 | 93; 158–159 | 124–125; 131–139 |
+| Sites | 187–188; 194–208 | 186–187; 206–222 | 64; 82–84 | 124–125; 131–138 |
+| **Sites with homes** | **127–128; 134–146** | **126–127; 162–169** | **64; 91–93** | **64; 70–78** |
+
+No node got a slow verdict. The delay has no jitter and no limit of bandwidth.
+We did not find out which reads make the p99 of about a round trip and a half.
+
 ## Each change by itself
 
 `TestRequestsInTheirHomeSiteTakeFewRoundTrips` runs 15 nodes on a simulated clock, where only the delay takes time. Each row omits one change. The figures are means in ms of 15 requests of 16 KiB,

@@ -51,7 +51,7 @@ The alternative was to seal on two local racks and copy to another site afterwar
 | Check | Result |
 |---|---|
 | The simulation, with sites in a sixth of the seeds | It catches a save that depends on one site, placement that ignores sites, and voters that ignore the zones of a site. |
-| Nine processes under load: a site is cut off, and another host is killed and restarted | All paths serve again. 10 of 10 runs passed on a machine with a load average above 100. |
+| Nine processes under load: a site is cut off, and another host is killed and restarted | All paths serve again. 10 of 10 runs passed on a busy machine, and again with 20 ms between the sites and the leaders in the lost one. |
 | Nine processes get their labels one by one | Voters and fragments move, and the status reports the tolerance. 10 of 10 runs passed. |
 
 The simulation's first seed with a delay between sites timed out in `fsck`, which calls one shard after another. It now gets more time there.
