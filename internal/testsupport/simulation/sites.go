@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -140,6 +141,7 @@ func (s *simulation) cutOffSite(context.Context) {
 
 	defer isolated[0].blockRoutes("both", 1, isolated)()
 	s.checkService(connected, "while a site is cut off")
+	time.Sleep(choose(0, 15*time.Second+rand.N(15*time.Second))) // The others may be replacing its voters and blobs by then.
 	restarted := choose(connected...)
 	restarted.restartAfter(restarted.cutPower)
 	s.checkService(connected, "after a restart while a site is cut off")
