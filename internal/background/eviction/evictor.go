@@ -100,6 +100,9 @@ func (t *task) runRound(ctx context.Context) (hasEvicted bool, _ error) {
 			if next.quota != nil && t.quotas.EstimateBytes(next.quota.Prefix) <= next.maxBytes-headroom {
 				continue
 			}
+			if next.addOtherRules(policies); next.prefixes[0] != rule.Prefix {
+				continue
+			}
 			evicted, excessBytes, err := t.enforceLimit(ctx, &next, version)
 			hasEvicted, failures = hasEvicted || evicted.FileCount > 0, append(failures, err)
 			if next.quota == nil && excessBytes-evicted.Bytes > headroom {
@@ -122,7 +125,14 @@ func (t *task) enforceLimit(
 	if excessBytes <= 0 {
 		return evicted, excessBytes, measureErr
 	}
-	ranked, rankErr := t.runPhase(ctx, relayRequest{Phase: rankPhase, Ranges: enforced.ranges, ExcessBytes: excessBytes})
+	request := relayRequest{Phase: rankPhase, Ranges: enforced.ranges, ExcessBytes: excessBytes}
+	if enforced.quota != nil { // It refuses saves, so later files must go in place of the kept ones.
+		var err error
+		if request.Now, err = t.leader.ReadQuorumTime(ctx); err != nil {
+			return evicted, excessBytes, err
+		}
+	}
+	ranked, rankErr := t.runPhase(ctx, request)
 	evicted, err := t.evictFiles(ctx, enforced.ranges, ranked.Histogram.FindCutoff(targetBytes), version)
 	return evicted, excessBytes, cmp.Or(err, rankErr)
 }

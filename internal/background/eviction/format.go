@@ -28,7 +28,7 @@ const (
 type relayRequest struct {
 	Phase  phase
 	Ranges []shard.KeyRange
-	// ExcessBytes belongs to rankPhase, and the remaining fields to evictPhase.
+	// ExcessBytes belongs to rankPhase, and the remaining fields to evictPhase. The rankPhase of a quota also has Now.
 	ExcessBytes int64
 	Cutoff      namespace.UseRank
 	Now         core.Timestamp

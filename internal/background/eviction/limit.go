@@ -1,8 +1,8 @@
 // Package eviction deletes the least recently used files of a retention rule that has a core.Policy.MaxBytes.
 //
-// A file is evicted only if it and the rule's files that were used after it exceed a limit. Whatever is unknown, such as
-// an unavailable shard, counts as less or as older, and so evicts less. Each delete is conditional on the last use that
-// was ranked, and the shard refuses it for a kept file.
+// A file is evicted only if it and the files of a limit that were used after it exceed that limit. Under a quota, kept
+// files count as used last. Whatever is unknown, such as an unavailable shard, counts as less or as older, and so evicts
+// less. Each delete is conditional on the last use that was ranked, and the shard refuses it for a kept file.
 package eviction
 
 import (
@@ -16,8 +16,10 @@ import (
 // headroomDivisor gives the part of a quota's room that eviction keeps free, for the saves until the next round.
 const headroomDivisor = 10
 
-// limit bounds the logical bytes of some files of a rule.
+// limit bounds the logical bytes of the files of one rule, or of all rules with a size under one quota.
 type limit struct {
+	// prefixes are those of the rules, in order. The first one's leader enforces the limit.
+	prefixes []core.Path
 	ranges   []shard.KeyRange
 	maxBytes int64
 	// quota, if not nil, is the policy whose QuotaBytes is maxBytes. Its other files and images are in otherRanges.
@@ -28,17 +30,39 @@ type limit struct {
 // listLimits returns the limit of rule, and then one for each quota that covers any of its files.
 func listLimits(policies core.Policies, rule *core.Policy) []limit {
 	ranges := listRuleRanges(policies, rule)
-	limits := []limit{{ranges: ranges, maxBytes: rule.MaxBytes}}
+	limits := []limit{{prefixes: []core.Path{rule.Prefix}, ranges: ranges, maxBytes: rule.MaxBytes}}
 	for _, quota := range policies.Select((*core.Policy).HasQuota) {
-		keys := namespace.GetFileRange(quota.Prefix)
-		if shared := shard.ClipRanges(ranges, keys.Start, keys.End); len(shared) > 0 {
-			limits = append(limits, limit{
-				ranges: shared, maxBytes: quota.QuotaBytes, quota: &quota,
-				otherRanges: subtractRanges(shard.JoinRanges(namespace.ListUsageRanges(quota.Prefix)), shared),
-			})
+		if shared := (limit{maxBytes: quota.QuotaBytes, quota: &quota}); shared.addRule(rule.Prefix, ranges) {
+			limits = append(limits, shared)
 		}
 	}
 	return limits
+}
+
+// addRule adds the part of ranges that the quota covers, and reports whether there is one.
+func (l *limit) addRule(prefix core.Path, ranges []shard.KeyRange) bool {
+	keys := namespace.GetFileRange(l.quota.Prefix)
+	if ranges = shard.ClipRanges(ranges, keys.Start, keys.End); len(ranges) > 0 {
+		l.prefixes, l.ranges = append(l.prefixes, prefix), append(l.ranges, ranges...)
+	}
+	return len(ranges) > 0
+}
+
+// addOtherRules completes a quota's limit from listLimits with the other unpaused rules that have a size.
+func (l *limit) addOtherRules(policies core.Policies) {
+	if l.quota == nil {
+		return
+	}
+	for index := range policies {
+		other := &policies[index]
+		overlaps := other.Prefix.HasPrefix(l.quota.Prefix) || l.quota.Prefix.HasPrefix(other.Prefix)
+		if overlaps && other.MaxBytes > 0 && !other.IsPaused && other.Prefix != l.prefixes[0] {
+			l.addRule(other.Prefix, listRuleRanges(policies, other))
+		}
+	}
+	slices.Sort(l.prefixes)
+	l.ranges = shard.JoinRanges(l.ranges)
+	l.otherRanges = subtractRanges(shard.JoinRanges(namespace.ListUsageRanges(l.quota.Prefix)), l.ranges)
 }
 
 // listRuleRanges returns the paths that count for rule: those under its prefix, without the immutable ones and those

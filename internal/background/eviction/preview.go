@@ -17,7 +17,9 @@ const maxPreviewPointCount = 128 << 10
 type preview struct {
 	*Evictor
 	rule *core.Policy
-	now  core.Timestamp
+	// own is the limit of rule's size.
+	own limit
+	now core.Timestamp
 	// cutoffs has those of the limits that are exceeded, in the order in which a round enforces them.
 	cutoffs []limitCutoff
 }
@@ -28,15 +30,17 @@ type limitCutoff struct {
 }
 
 // PreviewRule calls visit for each file that rule would evict at the time now, if it were one of policies, apart from
-// those that have reached its MaxAge. It reads all links under the prefix if a limit is exceeded, and otherwise none.
+// those that have reached its MaxAge. It reads all links under the prefixes of a limit that is exceeded, and no others.
 func (e *Evictor) PreviewRule(
 	ctx context.Context, policies core.Policies, rule *core.Policy, now core.Timestamp, visit func(*core.File),
 ) error {
 	if rule.MaxBytes == 0 {
 		return nil
 	}
-	p := &preview{Evictor: e, rule: rule, now: now}
-	for _, next := range listLimits(policies, rule) {
+	limits := listLimits(policies, rule)
+	p := &preview{Evictor: e, rule: rule, own: limits[0], now: now}
+	for _, next := range limits {
+		next.addOtherRules(policies)
 		if err := p.addCutoff(ctx, next); err != nil {
 			return err
 		}
@@ -44,8 +48,8 @@ func (e *Evictor) PreviewRule(
 	if len(p.cutoffs) == 0 {
 		return nil
 	}
-	return p.scanFiles(ctx, func(file *core.File) {
-		if !p.isExpired(file) && p.isEvicted(file) {
+	return p.scanFiles(ctx, p.own.prefixes, func(file *core.File) {
+		if p.own.contains(file.Path) && !p.isExpired(file) && p.isEvicted(file) {
 			visit(file)
 		}
 	})
@@ -57,11 +61,15 @@ func (p *preview) addCutoff(ctx context.Context, enforced limit) error {
 		return err
 	}
 	var histogram namespace.UseHistogram
-	err = p.scanFiles(ctx, func(file *core.File) {
+	err = p.scanFiles(ctx, enforced.prefixes, func(file *core.File) {
 		if !enforced.contains(file.Path) || p.isExpired(file) || p.isEvicted(file) {
 			return
 		}
-		histogram = append(histogram, namespace.UsePoint{Rank: namespace.ComputeUseRank(file), Bytes: file.GetTotalSize()})
+		point := namespace.UsePoint{Rank: namespace.ComputeUseRank(file), Bytes: file.GetTotalSize()}
+		if enforced.quota != nil && file.KeptUntil > p.now {
+			point.Rank = namespace.UnevictableRank
+		}
+		histogram = append(histogram, point)
 		if len(histogram) > 2*maxPreviewPointCount {
 			histogram = histogram.Compact(excessBytes, maxPreviewPointCount)
 		}
@@ -71,7 +79,7 @@ func (p *preview) addCutoff(ctx context.Context, enforced limit) error {
 }
 
 func (p *preview) isExpired(file *core.File) bool {
-	return p.rule.ComputeExpiry(file.GetRetentionItem()) <= p.now
+	return p.rule.ComputeExpiry(file.GetRetentionItem()) <= p.now && p.own.contains(file.Path)
 }
 
 func (p *preview) isEvicted(file *core.File) bool {
@@ -80,9 +88,21 @@ func (p *preview) isEvicted(file *core.File) bool {
 	})
 }
 
-// scanFiles visits all files under the prefix, apart from directory markers.
-func (p *preview) scanFiles(ctx context.Context, visit func(*core.File)) error {
-	anyAge := core.Policy{Prefix: p.rule.Prefix, MaxAge: time.Millisecond}
+// scanFiles visits each file under the sorted prefixes once, apart from directory markers.
+func (p *preview) scanFiles(ctx context.Context, prefixes []core.Path, visit func(*core.File)) error {
+	for index, prefix := range prefixes {
+		if slices.ContainsFunc(prefixes[:index], prefix.HasPrefix) {
+			continue
+		}
+		if err := p.scanPrefix(ctx, prefix, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *preview) scanPrefix(ctx context.Context, prefix core.Path, visit func(*core.File)) error {
+	anyAge := core.Policy{Prefix: prefix, MaxAge: time.Millisecond}
 	for next := core.Path(""); ; {
 		page, err := p.namespace.ListAged(ctx, anyAge, math.MaxInt64/2, next, "")
 		for index := range page.Files {

@@ -18,6 +18,9 @@ type UseRank int64
 
 const rankHashBits = 20
 
+// UnevictableRank follows the ranks of all files. A histogram for a quota gives it to the files that cannot go yet.
+const UnevictableRank UseRank = math.MaxInt64
+
 // ComputeUseRank returns the rank of file, which only rises while its path exists.
 func ComputeUseRank(file *core.File) UseRank {
 	hash := xxh3.HashString(string(file.Path.TrimStripe())) >> (64 - rankHashBits)
@@ -34,7 +37,8 @@ type UsePoint struct {
 	Bytes int64
 }
 
-// UseHistogram divides the logical bytes of a set of files by rank. It may date bytes too early, and never too late.
+// UseHistogram divides the logical bytes of a set of files by rank. It may date bytes too early, and too late only
+// with UnevictableRank.
 type UseHistogram []UsePoint
 
 // SumBytes returns the size of all files.

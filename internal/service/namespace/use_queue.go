@@ -91,9 +91,9 @@ func (q *useQueues) serveHistogram(
 	keys := keyRange{start, min(request.End, getShardEnd(reader))}
 	queue := q.lockQueue(keys)
 	defer queue.mu.Unlock()
-	histogram, blocks, isUsedUp := q.readHistogram(reader, queue, keys, request.ExcessBytes)
+	histogram, blocks, isUsedUp := q.readHistogram(reader, queue, keys, request)
 	if (isUsedUp || queue.refill != nil) && queue.continueRefill(reader, keys, blocks) {
-		histogram, _, _ = q.readHistogram(reader, queue, keys, request.ExcessBytes)
+		histogram, _, _ = q.readHistogram(reader, queue, keys, request)
 	}
 	return unusedResponse{
 		ShardEnd: getShardEnd(reader), Histogram: histogram.Compact(request.ExcessBytes, MaxHistogramPointCount),
@@ -103,12 +103,18 @@ func (q *useQueues) serveHistogram(
 // readHistogram has a point for each file at the head of queue, and one for all others. isUsedUp means that it would
 // have taken more files than the queue has.
 func (q *useQueues) readHistogram(
-	reader *fsm.Reader, queue *useQueue, keys keyRange, excessBytes int64,
+	reader *fsm.Reader, queue *useQueue, keys keyRange, request *unusedRequest,
 ) (histogram UseHistogram, _ []block, isUsedUp bool) {
-	var headBytes int64
+	var evictableBytes int64
+	hasEvictableFile := false
 	queue.visitHead(reader, func(rank UseRank, file *core.File) bool {
-		histogram, headBytes = append(histogram, UsePoint{rank, file.GetTotalSize()}), headBytes+file.GetTotalSize()
-		return headBytes < excessBytes
+		if request.Now != 0 && file.KeptUntil > request.Now {
+			rank = UnevictableRank
+		} else {
+			evictableBytes, hasEvictableFile = evictableBytes+file.GetTotalSize(), true
+		}
+		histogram = append(histogram, UsePoint{rank, file.GetTotalSize()})
+		return evictableBytes < request.ExcessBytes
 	})
 	// The sums are read last, so that a file which is deleted meanwhile does not count among the later ones.
 	blocks := q.usage.getBlocks(reader, keys)
@@ -116,11 +122,13 @@ func (q *useQueues) readHistogram(
 	if total.FileCount <= int64(headLength) {
 		return histogram, blocks, false
 	}
-	later := UsePoint{Rank: queue.horizon, Bytes: max(0, total.LogicalBytes-headBytes)}
+	later := UsePoint{Rank: queue.horizon, Bytes: max(0, total.LogicalBytes-histogram.SumBytes())}
 	if headLength < len(queue.files) {
-		later.Rank = queue.files[headLength].rank
+		if later.Rank = queue.files[headLength].rank; !hasEvictableFile {
+			later.Rank = UnevictableRank
+		}
 	}
-	return append(histogram, later), blocks, headLength == len(queue.files) && headBytes < excessBytes
+	return append(histogram, later), blocks, headLength == len(queue.files) && evictableBytes < request.ExcessBytes
 }
 
 func sumBlocks(blocks []block) (total Usage) {
