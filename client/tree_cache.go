@@ -8,7 +8,8 @@ import (
 )
 
 // ContentCache holds files and nodes of trees by their SHA-256, and must be safe for concurrent use. It is not trusted:
-// the client verifies what it reads, and removes what differs. No failure of the cache fails an operation.
+// the client verifies what it reads, and removes what differs. A failure of the cache fails an operation only if it
+// strikes a large content between its verification and its use.
 type ContentCache interface {
 	Open(fingerprint Fingerprint) (io.ReadSeekCloser, error)
 	// ReadFull fills data with the start of a content. Its error is fs.ErrNotExist for an absent one.
@@ -40,14 +41,13 @@ func openCached(cache ContentCache, fingerprint Fingerprint, size int64) io.Read
 	if err != nil {
 		return nil
 	}
-	hash := newHasher()
-	_, err = copyBulk(hash, io.LimitReader(cached, size+1))
-	if _, seekErr := cached.Seek(0, io.SeekStart); errors.Join(err, seekErr) != nil || hash.formatSum() != fingerprint.String() {
+	verified := verifyCached(cache, cached, fingerprint, size)
+	if verified == nil {
 		_ = cached.Close()
 		cache.Remove(fingerprint)
 		return nil
 	}
-	return cached
+	return verified
 }
 
 func writeCached(cache ContentCache, fingerprint Fingerprint, data []byte) {

@@ -26,7 +26,7 @@ const maxRoutedFileSize = 32 << 20
 type TreeVisitor func(member *TreeMember, content io.Reader) error
 
 // OpenFile reads a member that is a file. If its bytes differ from its SHA-256, the last Read returns ErrHashMismatch
-// instead of data.
+// instead of data. The reader of a large file from the cache is also an io.ReaderAt.
 func (t *Tree) OpenFile(ctx context.Context, member TreeMember) (io.ReadCloser, error) {
 	if member.Type != TypeFile {
 		return nil, fmt.Errorf("member %q of tree %q is a %s, not a file", member.Path, t.Path, member.Type)

@@ -71,6 +71,37 @@ func TestMount(t *testing.T) {
 		require.Equal(t, "0", countCached())
 		requireSuccess(t, mount+"cmp images/image mounted/image")
 		require.Equal(t, "1", countCached())
+
+		// The script changes the cached copy after the mount has verified it.
+		require.NoError(t, os.WriteFile("damage.sh", []byte(`exec 3<mounted/image 2>&1; head -c 1 <&3 >/dev/null
+			printf DAMAGED | dd of="$(find image-cache -size +1M)" bs=1M seek=30 conv=notrunc status=none
+			cmp images/image mounted/image; true`), 0o600))
+		require.Contains(t, strings.ToLower(requireSuccess(t, mount+"sh damage.sh")), syscall.EIO.Error())
+		requireSuccess(t, mount+"cmp images/image mounted/image")
+	})
+
+	t.Run("a killed command has the exit status that a shell gives", func(t *testing.T) {
+		require.NoError(t, os.WriteFile("kill.sh", []byte("kill -KILL $$"), 0o600))
+		_, err := runLine(t, "mount tree mounted -- sh kill.sh")
+		require.Equal(t, 137, getExitStatus(err))
+	})
+
+	t.Run("a mount ends although another mount namespace has a copy of it", func(t *testing.T) {
+		if _, err := runShell(t, "unshare -m true"); err != nil {
+			t.Skip("the test needs a mount namespace")
+		}
+		require.NoError(t, os.WriteFile("sandbox.sh", []byte(`unshare -m sh -c 'echo $$ >pid; exec sleep 20' >/dev/null 2>&1 &
+			until test -s pid; do sleep 0.01; done`), 0o600))
+		requireSuccess(t, "mount tree mounted -- sh sandbox.sh")
+		requireEntryCount(t, "mounted", 0)
+		output, err := runShell(t, `grep -q fuse.dedupvol "/proc/$(cat pid)/mounts" && kill "$(cat pid)"`)
+		require.NoError(t, err, "the command has waited for the other namespace: %s", output)
+	})
+
+	t.Run("the limits of the file system and the dot entries are those of a local one", func(t *testing.T) {
+		require.Equal(t, "1024\n", requireSuccess(t, "mount tree mounted -- getconf NAME_MAX mounted"))
+		require.Equal(t, "4096\n", requireSuccess(t, "mount tree mounted -- stat -f -c %S mounted"))
+		require.Equal(t, ".\n..\n", requireSuccess(t, "mount tree mounted -- ls -a mounted/empty"))
 	})
 
 	t.Run("the version outlives its path and a node, and a lost file gives EIO", func(t *testing.T) {

@@ -31,7 +31,7 @@ func Main() int {
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	if err := newRootCommand().Run(ctx, os.Args); err != nil {
-		for line := range strings.SplitSeq(err.Error(), "\n") {
+		for line := range strings.SplitSeq(strings.TrimSuffix(err.Error(), "\n"), "\n") {
 			fmt.Fprintln(os.Stderr, "dedupvol:", quoteUnprintable(line))
 		}
 		return getExitStatus(err)
@@ -39,9 +39,15 @@ func Main() int {
 	return 0
 }
 
+// signaledExitStatus is what a shell adds to the number of the signal that has ended a program.
+const signaledExitStatus = 128
+
 // getExitStatus passes on the status of the COMMAND of mount.
 func getExitStatus(err error) int {
 	if exited, ok := errors.AsType[commandError](err); ok {
+		if status, isUnix := exited.Sys().(syscall.WaitStatus); isUnix && status.Signaled() {
+			return signaledExitStatus + int(status.Signal())
+		}
 		return max(exited.ExitCode(), 1)
 	}
 	return 1

@@ -72,7 +72,7 @@ func (e *entry) loadContent() (io.ReaderAt, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cached, isCached := reader.(*os.File); isCached {
+	if cached, isCached := reader.(io.ReaderAt); isCached {
 		return cached, nil
 	}
 	defer reader.Close()

@@ -14,8 +14,11 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/tree"
 )
+
+const reportedBlockSize = 4096
 
 var fileTypes = map[tree.Type]uint32{
 	client.TypeFile: syscall.S_IFREG, client.TypeDirectory: syscall.S_IFDIR, client.TypeSymlink: syscall.S_IFLNK,
@@ -26,6 +29,8 @@ type entry struct {
 	*client.TreeMember
 	mount    *Mount
 	modified time.Time
+	// The parent of the mounted directory is itself.
+	parent   *entry
 	children []*entry
 	// wasRead means that a read has needed the whole file.
 	wasRead atomic.Bool
@@ -48,6 +53,11 @@ func (e *entry) getStableAttributes() fs.StableAttr {
 	return fs.StableAttr{Mode: fileTypes[e.Type], Ino: uint64(e.Index) + 1}
 }
 
+func (e *entry) newDirEntry(name string) fuse.DirEntry {
+	attributes := e.getStableAttributes()
+	return fuse.DirEntry{Name: name, Mode: attributes.Mode, Ino: attributes.Ino}
+}
+
 func (e *entry) describe(attributes *fuse.Attr) {
 	attributes.Mode, attributes.Size = uint32(e.Mode), uint64(e.Size)
 	if e.Type == client.TypeSymlink {
@@ -65,6 +75,7 @@ type inode struct {
 
 var (
 	_ fs.NodeGetattrer  = (*inode)(nil)
+	_ fs.NodeStatfser   = (*inode)(nil)
 	_ fs.NodeLookuper   = (*inode)(nil)
 	_ fs.NodeReaddirer  = (*inode)(nil)
 	_ fs.NodeReadlinker = (*inode)(nil)
@@ -78,6 +89,12 @@ func (n *inode) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) s
 	return 0
 }
 
+// Statfs gives the limits that pathconf reports, which would otherwise be zero.
+func (n *inode) Statfs(_ context.Context, out *fuse.StatfsOut) syscall.Errno {
+	out.Bsize, out.Frsize, out.NameLen = reportedBlockSize, reportedBlockSize, core.MaxPathLength
+	return 0
+}
+
 func (n *inode) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	child := n.mount.entries[path.Join(n.entry.Path, name)]
 	if child == nil {
@@ -88,10 +105,9 @@ func (n *inode) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*f
 }
 
 func (n *inode) Readdir(context.Context) (fs.DirStream, syscall.Errno) {
-	listed := make([]fuse.DirEntry, len(n.children))
-	for index, child := range n.children {
-		attributes := child.getStableAttributes()
-		listed[index] = fuse.DirEntry{Name: path.Base(child.Path), Mode: attributes.Mode, Ino: attributes.Ino}
+	listed := append(make([]fuse.DirEntry, 0, 2+len(n.children)), n.newDirEntry("."), n.parent.newDirEntry(".."))
+	for _, child := range n.children {
+		listed = append(listed, child.newDirEntry(path.Base(child.Path)))
 	}
 	return fs.NewListDirStream(listed), 0
 }

@@ -47,7 +47,6 @@ type Mount struct {
 	options   Options
 	source    *client.Tree
 	directory string
-	server    *fuse.Server
 	done      chan struct{}
 	// ctx is that of all downloads. The kernel interrupts a read for any signal, which must not abandon its download.
 	ctx    context.Context
@@ -59,7 +58,7 @@ type Mount struct {
 }
 
 // Start returns once directory has the tree. source must stay open until the mount has ended.
-func Start(ctx context.Context, source *client.Tree, directory string, options Options) (_ *Mount, err error) {
+func Start(ctx context.Context, source *client.Tree, directory string, options Options) (*Mount, error) {
 	m := &Mount{options: options, source: source, directory: directory, done: make(chan struct{})}
 	if err := m.loadEntries(ctx); err != nil {
 		return nil, err
@@ -67,7 +66,7 @@ func Start(ctx context.Context, source *client.Tree, directory string, options O
 	m.ctx, m.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	m.startPrefetch()
 	lifetime := attributeLifetime
-	m.server, err = fs.Mount(directory, &inode{entry: m.ordered[0]}, &fs.Options{
+	server, err := fs.Mount(directory, &inode{entry: m.ordered[0]}, &fs.Options{
 		EntryTimeout: &lifetime, AttrTimeout: &lifetime, NegativeTimeout: &lifetime, NullPermissions: true,
 		UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), RootStableAttr: new(m.ordered[0].getStableAttributes()),
 		MountOptions: fuse.MountOptions{
@@ -81,7 +80,7 @@ func Start(ctx context.Context, source *client.Tree, directory string, options O
 		return nil, fmt.Errorf("mount on %q: %w", directory, err)
 	}
 	go func() {
-		m.server.Wait()
+		server.Wait()
 		close(m.done)
 	}()
 	return m, nil
@@ -102,10 +101,10 @@ func (m *Mount) loadEntries(ctx context.Context) error {
 		if times != nil {
 			added.modified = times[added.Index]
 		}
-		if index > 0 {
+		if added.parent = added; index > 0 {
 			parentPath, _ := path.Split(added.Path)
-			parent := m.entries[strings.TrimSuffix(parentPath, "/")]
-			parent.children = append(parent.children, added)
+			added.parent = m.entries[strings.TrimSuffix(parentPath, "/")]
+			added.parent.children = append(added.parent.children, added)
 		}
 		m.entries[added.Path], m.ordered = added, append(m.ordered, added)
 	}
@@ -154,9 +153,7 @@ func (m *Mount) Stop() error {
 		return nil
 	default:
 	}
-	if m.server.Unmount() == nil {
-		return nil
-	}
+	// fuse.Server.Unmount would wait for the copies of the mount in other mount namespaces.
 	err := unix.Unmount(m.directory, unix.MNT_DETACH)
 	if errors.Is(err, unix.EPERM) {
 		var output []byte
