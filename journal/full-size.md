@@ -271,3 +271,8 @@ The power cut also took the token file of `fleet.sh` on the first machine, which
 
 **The next limit is the cost of a message.** At the peak, the kernel and the tunnel take 70% as much time as the nodes do, and both follow the 12 frames and 2 fsyncs of a request. Calls by destination host, and
 small content in its index shard, are the designs that are not built yet.
+
+## 96 hosts with offers
+
+Small bodies now go straight to the voters of their index shard, a notice hedges a late `Commit`, Raft's replies share a connection, and the watermark rises once a minute. Each of those aims at a tail or at a
+cost of the kernel that one machine does not have. What do they gain together on separate machines, against the code of the last run, and what must be fixed before 400 hosts?
