@@ -78,3 +78,8 @@ tree, so each node that reads one fetches it once. A cache for each site would e
 ## A wrong guess
 
 A third of the duplicates first took 241 ms, which we blamed on followers that lag. They were renewals of the entry's epoch, because the test had no reclaim delay.
+
+## Separate machines
+
+All figures above come from one machine, whose delay is injected above TCP. Do they hold with 60 ms in the network itself, where handshakes and windows count too, and do two sites keep serving when the third is cut off?
+Fifteen machines, five in each site, suffice.
