@@ -276,3 +276,21 @@ small content in its index shard, are the designs that are not built yet.
 
 Small bodies now go straight to the voters of their index shard, a notice hedges a late `Commit`, Raft's replies share a connection, and the watermark rises once a minute. Each of those aims at a tail or at a
 cost of the kernel that one machine does not have. What do they gain together on separate machines, against the code of the last run, and what must be fixed before 400 hosts?
+
+The set-up is that of the earlier runs on 96 hosts. *Before* is c95e3883, and *new* the commit "Answer the first lookup of a staggered batch at once". **They did not alternate:** an error of our script let the new nodes join the old
+cluster, so the old code ran twice and then the new, on the same VMs. Other tenants took 2 to 4% of the time at the peak. No request failed.
+
+| | Before | New |
+|---|---|---|
+| Fill, files a second; CPU for a file, ms | 25,800; 1.7 | 34,000; 1.2 |
+| New save, p50 in ms; over the limit | 18.1; 1.9 and 16.4; 2.0 | 12.7; 1.7 and 13.2; 1.7 |
+| Its p99 in ms; over a round trip's | 46; 6.6 and 166; 8.2 | 46; 4.7 and 38; 6.2 |
+| CPU for a request, ms; frames; fsyncs | 3.0; 10.9 to 11.7; 2.0 | 2.9 to 3.0; 10.9 to 11.3; 2.0 |
+| Elections in the measured 36 s | 1; 24 | 18; 0 |
+
+The offers save one round trip, and no processor time. The 18 elections were handovers that followed the restart.
+
+## 400 and 1,000 hosts with offers
+
+The same code, with its later fixes, now runs at full size. Do the offers shorten the tail there? Do the new rules for [slow hosts](slow-hosts.md#noisy-neighbors) and for
+[the watermark](bugs/watermark-rose-in-every-epoch.md) end the elections and `cleanup_failing`? Does the [limit on large transfers](small-beside-large.md) protect small saves, and do 15,000 saves a second pass?

@@ -83,3 +83,12 @@ A third of the duplicates first took 241 ms, which we blamed on followers that l
 
 All figures above come from one machine, whose delay is injected above TCP. Do they hold with 60 ms in the network itself, where handshakes and windows count too, and do two sites keep serving when the third is cut off?
 Fifteen machines, five in each site, suffice.
+
+Each machine had 2 cores, and ran `fleet --bucket SITE --rate 20 --size 64KiB` on its own site's prefix, through `scripts/fleet.sh`. No request failed, and no read was wrong. Each row is one run, and the histograms have steps of 2%.
+
+| In ms | New save, p50; p99 | Duplicate | Read |
+|---|---|---|---|
+| Three sites, 40 s | 128; 147 | 126; 166 | 65; 103 |
+| Load from two sites for 50 s; the third is cut off after about 18 s | 131; 211 | 128; 405 | 65; 126 |
+
+The cut caused eight elections, and the slowest request took 1.4 s. `status` named it as `site_unreachable`. While it lasted, the slowest duplicates spent most of their time in renewing their epochs.
