@@ -18,6 +18,8 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Duplicates without reads](duplicate-margin.md)
 - [Three replicas during the save](third-replica.md)
 - [Fewer hosts to wait for](fewer-hosts-per-save.md)
+- [A notice replaces a late Commit](commit-notices.md)
+- [Small bodies are offered to the hosts of their index shard](offers.md)
 
 ## Shards and membership
 
@@ -77,6 +79,9 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [One fragment for a duplicate while a zone is down](spare-fragment.md)
 - [Coding during the upload](inline-coding.md)
 - [A bound on the backlog of conversions](bounded-backlog.md)
+- [Deferred repairs and announced maintenance](deferred-repair.md)
+- [Round trips and bytes between sites](site-locality.md)
+- [A site above the zone](sites.md)
 
 ## Trees
 
@@ -113,6 +118,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Derived tokens and OIDC rules](derived-tokens.md)
 - [Proof of possession](proof-of-possession.md)
 - [Traces of requests](request-traces.md)
+- [The gRPC cache for Bazel and moon](remote-execution-api.md)
 
 ## Policies and administration
 
@@ -127,6 +133,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Rotation of the cluster secret](secret-rotation.md)
 - [One cutoff for `--keep-last`](retention-cutoff.md)
 - [Finding the hot host](finding-the-hot-host.md)
+- [Eviction by size, and files that a build relies on](eviction.md)
 
 ## Speed and scale
 
@@ -169,6 +176,10 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [The cost of a request with six voters](request-wakeups.md)
 - [Work on all shards](work-on-all-shards.md)
 - [Listing the classes of an index shard](class-listing.md)
+- [The goals for large files](goals-large-files.md)
+- [Responses on the connection of their message](return-path.md)
+- [Batches that reach every index shard](scattered-batches.md)
+- [Small saves beside large files at full size](small-beside-large.md)
 
 ## Testing
 
@@ -182,6 +193,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [The race detector in CI](race-detector.md)
 - [Finding flaky tests](flaky-tests.md)
 - [Independent check of the promises](promise-check.md)
+- [A check of the build caches and the mount](cache-check.md)
 - [A reading of the code that can lose data](code-review.md)
 - Verdicts on suspected bugs: [writes](verdicts-writes.md), [content](verdicts-content.md), [recovery](verdicts-recovery.md),
   [backups](verdicts-backup.md), [the registry and clients](verdicts-registry.md), [the checks](verdicts-checks.md), [changed tests](verdicts-changed-tests.md),
