@@ -4,9 +4,10 @@
 #   measure-small-repairs.sh DEDUPVOL
 #
 #   NODE_COUNT      default 16. A quarter of them is drained, and then one other is killed.
-#   PATH_COUNT      the files, which all differ (default 400,000)
+#   PATH_COUNT      the files, of which over a third differ (default 400,000)
 #   SAVE_RATE       small saves a second beside both (default 0)
 #   MEASURES_IDLE   if set, it also measures the idle nodes before and after the repair
+#   TRACES_DRAIN    if set, it prints the progress of the drain
 #   PROFILE_PREFIX  if set, each node writes a CPU profile of the first 5 s of each phase to PROFILE_PREFIX-PHASE-NODE
 #   BASE_PORT       default 11900
 #   TMPDIR          holds the cluster
@@ -63,10 +64,10 @@ blob_count=$(query_status "$drained_blobs")
 start_phase drain
 # shellcheck disable=SC2046
 "$dedupvol" node drain $(seq --format node-%g $((last_kept + 1)) "$node_count") >/dev/null
-wait_until '.repair_queued_count > 0'
-wait_until '.repair_queued_count == 0'
-echo "drain: all were relisted after $(($(get_milliseconds) - start)) ms"
-wait_until "$drained_blobs == 0"
+until [ "$(query_status "$drained_blobs")" = 0 ]; do
+  [ -z "${TRACES_DRAIN:-}" ] || echo "$(($(get_milliseconds) - start)) ms: $(query_status --compact-output "{blobs: ($drained_blobs), queued: .repair_queued_count}")"
+  sleep 0.2
+done
 end_phase "$blob_count"
 measure_idle "before the repair"
 
@@ -74,7 +75,6 @@ blob_count=$(query_status ".nodes[] | select(.host == \"node-$last_kept\").blob_
 kill -KILL "$(cat "cluster/node-$last_kept/pid")" && rm "cluster/node-$last_kept/pid"
 wait_until 'any(.nodes[]; .liveness == "dead")'
 start_phase repair
-wait_until 'any(.problems[]; .code == "content_degraded")'
-wait_until 'all(.problems[]; .code != "content_degraded")'
+wait_until 'all(.problems[]; .code != "content_degraded") and .tolerated_host_failures == 2'
 end_phase "$blob_count"
 measure_idle "after the repair"
