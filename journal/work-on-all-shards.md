@@ -34,4 +34,38 @@ finds the result, so the node logs that error only after a minute, when `status`
 ## `fsck` in the simulation
 
 One seed of 1,200 failed before these changes: seed 5573 at the commit "Decode eight blocks of a read at a time". Its cluster had split 189 times, and `fsck` never answered within the simulation's 5 s. The audits beside it took 4 s each.
-`fsck` still scans the shards in turn, which is the probable cause. The limit stays.
+`fsck` scanned the shards in turn. The limit stayed, and the next section has the fix.
+
+## Quotas, scrubs and `fsck`
+
+| Problem | Change | Before | After |
+|---|---|---|---|
+| The quota collector queried every covered shard five times a second. | It keeps each shard's usage, and a poll names the paths that its node has saved. Idle queries a second: | 1,281 for 256 shards | 2, for 256 or 3,000 |
+| `fsck` took a round trip for each shard and table, and checked one page at a time. | Scans read 32 shards ahead, and 32 pages are checked at once. For 175 shards and a simulated 20 ms: | 20.3 s | 0.95 s |
+| Each election restarted the audits' timer of a day, and discarded a running scrub. | Audits belong to nodes. With an election each second: | none ran | they end |
+| Under load, each pass of the deletions reread those of a dead host. | Passes become rarer with those rows. Reads of 1,000 rows in 90 s: | 120,060 | under 10,000 |
+| `ok-to-stop` waited for the acknowledgement of each queued ref, which is gathered for a second. | It asks the index. For 3,090 shards under load: | 3.3 to 4.5 s | 2.7 to 3.2 s |
+
+- Pushing each leader's usage up the heartbeat tree was not built. It needs coverage of all keys through splits, and a deposed leader's sums would be
+  trusted. Only a save can raise the usage, and its node knows of it. A refusal still rests on a whole measurement, so a full prefix under load costs as much as before.
+- The collector first refreshed 32 shards a second at all times. With their witnesses and pings, that was 70 calls a second on the busiest idle node of 280 shards, against 14 now.
+- A durable cursor for the scrub would need its 8 MB of sums too. A scrub that belongs to a node needs no format, and loses its progress only with that process.
+- Overlapping the survey of `ok-to-stop` with its wait gained nothing measurable.
+
+### 3,090 shards on 24 nodes
+
+`scripts/measure-many-shards.sh`, with 240,000 paths, a quota on all of them and 100 saves a second, on 32 cores that other work kept at a load average of 60 to 170. There was no added latency.
+
+| Measure | Result |
+|---|---|
+| Timeouts of the watermark in 120 s | 0; 0; 0 |
+| The audit after a node's start | 4; 4; 5 s |
+| `fsck` | 46; 27; 40 s |
+| Idle calls a second of the busiest node, and of the median one | **347 and 120**, against 14 and 7 for 280 shards |
+
+**The idle calls are not flat on a fixed number of hosts.** Each node had 772 replicas instead of 70, and an idle leader still sends a heartbeat every 30 s for each of its shards. In an
+earlier sample, heartbeats, their responses, signals and pings were 90% of all messages. Some leaders were still moving in the last one. Calls to shards were flat: 31 and 33 a second, at the earlier rate of the refresh.
+
+When those 24 idle nodes were confined to 3 busy cores, they held 10,301 elections in 4 minutes, and did not recover before they were stopped.
+
+A repaired dead host added no measurable idle CPU time: 12 nodes used 180 ms in 10 s before its death, and the other 11 used 220 ms afterwards. The previous code used 220 and 230.
