@@ -65,6 +65,7 @@ Reads and batches of duplicates gain. Single saves do not, and **all these goals
 | `GOMAXPROCS=1`, in which no goroutine wakes a thread | 3.37 ms against 3.96, and 44 context switches against 67, in one run. That bounds what removing all further handoffs can gain: about 15%. |
 | Huge pages for the heap too | 9% against 5% for the code alone, in one pair each. The kernel would fill the pages that the runtime has returned. |
 | The kernel's default timer slack | One client's duplicates took 2.5; 2.9; 2.9 ms. The slack is not their latency. |
+| Profile-guided optimization, with the profile of `local-fleet.sh --profile` | 0.99; 1.01; 0.96; 1.00 of the CPU time, in four simultaneous pairs of 16 nodes. Every build of a new profile would compile all dependencies again. |
 
 ### Larger index shards
 
@@ -72,7 +73,7 @@ With eight times the rows, the cluster above had 4 index shards instead of 33. A
 
 We kept the size. At the design peak, index entries are 0.09 for a request, and 0.08 of those are the `Commit` of new content, which no size removes. A batch of 200 files would
 still reach over 100 of the 160 shards that 2 billion paths leave. Index leaders also direct all repairs and encodings, and 160 of them would leave most of 400 hosts without that work.
-We did not measure such shards' repairs or snapshots.
+We did not measure such shards' repairs or snapshots. Splits by load did become [less eager](scattered-batches.md).
 
 ### Not built
 
@@ -86,7 +87,7 @@ We did not measure such shards' repairs or snapshots.
 
 | Goal | Measurement |
 |---|---|
-| CPU at the design peak | A request still has 12.4 frames and 1.8 fsyncs of the log, at about 0.25 ms each. The goal allows six. The link of a read alone is 6 frames, and reads are two thirds of the requests. |
+| CPU at the design peak | A request still has 12.4 frames and 1.8 fsyncs of the log, at about 0.25 ms each on average, although [a further frame costs less](witness-chain.md#the-leader-as-the-end-of-the-chain). The goal allows six. The link of a read alone is 6 frames, and reads are two thirds of the requests. |
 | CPU for a save | 14 frames, and a link and a ref that six voters each apply. Without any handoff it would be about 2.5 ms. |
 | One client | A duplicate has three round trips and an fsync in turn. Overlapping the probe was [worth 0.5 ms](round-trips.md), and the bytes in the log 0.8 ms for a new file. Neither reaches its goal. |
 | `put -r` | Applying and storing the commands was a third of a profile of new files with five voters, or 0.45 ms for each. That alone exceeds the goal. A [tree](tree-measurements.md) needs no link for each file. |
