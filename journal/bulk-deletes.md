@@ -31,3 +31,22 @@ never wait, and a batch waits at most 10 s.
 
 The goal of 2x is missed in two runs of three. The deletes ran at about the lowest rate, 500 a second on each node, so the control still saw queues. A lower rate would close the
 gap, but `rm -r` beside saves already takes 4.7 times as long. The remaining delay was not profiled. The releases of 250 ms still travel as one entry for each index shard.
+
+## Background requests in parts
+
+A leader can apply those releases and their acknowledgements as successive entries of 64 commands, so that a save waits for one of them. "Apply a large background request in parts" has that, and "Apply a background
+request as one entry again" removes it.
+
+One cluster of 8 nodes on 8 cores of a quiet VM was filled with a million paths. It then restarted with each variant in turn, and ran the script's steps: 8 s of saves alone, and 22 s beside `rm -r`.
+
+| Three runs | One entry | Parts |
+|---|---|---|
+| p99 of saves alone, ms | 11.6; 11.3; 12.8 | 13.0; 13.7; 15.5 |
+| Their p99 beside `rm -r` | 36; 35; 48 | 34; 29; 33 |
+| That p99, over the one alone | 3.1; 3.1; 3.7 | 2.6; 2.1; 2.1 |
+| Paths deleted a second | 3,600; 3,000; 3,100 | 2,900; 2,900; 2,800 |
+
+**Both miss the goal.** The parts lowered the p99 by 7 to 31%, and deleted 3 to 19% less. Their ratios are flattered by a higher p99 alone, for which we know no cause; each run inherited the reclamation of the previous one. They also
+multiply the entries of acquisitions, whose number bounds [a fill](scattered-batches.md), and we did not measure that cost. They might be worth it for releases alone.
+
+Even with entries that apply in about a millisecond, a save beside the deletes takes 16 to 20 ms more at the p99, so the length of the entries is the smaller cause. Checkpoints and compactions are the untested suspects.

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -28,23 +27,6 @@ type gatheredCommands struct {
 	// timer fires at deadline, the earliest of the submissions. It is nil while there are none.
 	timer    *time.Timer
 	deadline time.Time
-}
-
-// submitInParts is submitWithDelay with one entry for each maxGatheredCount commands, each after the previous one has
-// applied. A client's command then waits for one part and not for all. A sender with a backlog names a shorter delay,
-// and gets a single entry.
-func (r *replica) submitInParts(ctx context.Context, submitted *submission) bool {
-	if len(submitted.operations) <= maxGatheredCount || submitted.maxDelay < r.store.config.Router.GetGatheringDelay()*7/8 {
-		return r.submitWithDelay(ctx, submitted)
-	}
-	for operations := range slices.Chunk(submitted.operations, maxGatheredCount) {
-		part := &submission{operations: operations, maxDelay: time.Nanosecond}
-		if !r.submitWithDelay(ctx, part) {
-			return false
-		}
-		submitted.results = append(submitted.results, part.results...)
-	}
-	return true
 }
 
 // submitWithDelay is runSubmission for commands with a maxDelay.

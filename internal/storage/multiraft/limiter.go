@@ -44,7 +44,7 @@ func (l *keyLimiter) addUsers(key shard.Key, delta int) *semaphore.Weighted {
 // submitCommands is runSubmission under the limit of the first command's key.
 func (r *replica) submitCommands(ctx context.Context, submitted *submission) bool {
 	if submitted.maxDelay > 0 { // The senders bound these, and a client's command must not wait for their slots.
-		return r.submitInParts(ctx, submitted)
+		return r.submitWithDelay(ctx, submitted)
 	}
 	if r.machine.Kind == shard.Control { // all its commands have the empty key
 		return r.runSubmission(ctx, submitted)
