@@ -24,6 +24,9 @@ one shard, so its leader decides by a local seek, and one log entry a minute lif
 **A second attempt failed** in the model test. Its row held only the lowest creation and the last delete. A directory that was emptied, refilled and partly deleted before the next lift then kept
 its old date. That keeps too much, and could not be modeled exactly. A row now holds up to eight disjoint lifetimes, so the lift only frees space.
 
+**A third fault** was found by a model that read the change. A striped range usually starts inside the newest directory. The row of that directory, and those of all its ancestors, then precede the range in their
+stripe, and the query read only the range. It now reads the whole directory in each stripe (`TestDeleteInARangeThatIsStripedFromWithinItsDirectory`).
+
 **Limits.** Version 4 recorded no deletes, so its directories are dated as it dated them. A deleted file under a nested rule dates the enclosing directory too, which only keeps more. A split can strand one row for each
 directory across its boundary.
 

@@ -167,6 +167,8 @@ func (c Client) queryHistories(ctx context.Context, directories []core.Path) ([]
 		callBatch:   deletedCreationsQuery.CallBatch,
 		newRequest:  func(end shard.Key) shard.Key { return end },
 		getShardEnd: func(response deletedCreationsResponse) shard.Key { return response.ShardEnd },
+
+		readsDirectoryRows: true,
 	}.callPaths(ctx, c, batching.Map(directories, makePrefixRange))
 	histories := make([]directoryHistory, len(directories))
 	for index, directory := range directories {

@@ -49,41 +49,61 @@ func TestDirectoryKeepsItsCreationUntilItIsEmpty(t *testing.T) {
 	})
 }
 
+// linkLater returns the creation of path, which follows all earlier times.
+func (f stripeFixture) linkLater(path core.Path) core.Timestamp {
+	time.Sleep(time.Second)
+	require.NoError(f.T, f.client.LinkFiles(f.Context(), []core.File{{Path: path}}))
+	return core.NewTimestamp(time.Now())
+}
+
+func (f stripeFixture) unlinkLater(path core.Path) {
+	time.Sleep(time.Second)
+	require.NoError(f.T, f.client.UnlinkPaths(f.Context(), []core.Path{path}))
+}
+
+func (f stripeFixture) requireCreation(directory core.Path, expected core.Timestamp) {
+	times, err := f.newStaleClient().MeasureTimes(f.Context(), namespace.Siblings{}, []core.Path{directory})
+	require.NoError(f.T, err)
+	require.Equal(f.T, expected, times[directory].Created, directory)
+}
+
 func TestDeletesInEmptiedSubdirectoriesDateOnlyTheirAncestors(t *testing.T) {
 	runStripeTest(t, 20, func(t *testing.T, f stripeFixture) {
-		link := func(path core.Path) core.Timestamp {
-			time.Sleep(time.Second)
-			require.NoError(t, f.client.LinkFiles(t.Context(), []core.File{{Path: path}}))
-			return core.NewTimestamp(time.Now())
-		}
-		unlink := func(path core.Path) {
-			time.Sleep(time.Second)
-			require.NoError(t, f.client.UnlinkPaths(t.Context(), []core.Path{path}))
-		}
-		requireCreation := func(directory core.Path, expected core.Timestamp) {
-			times, err := f.client.MeasureTimes(t.Context(), namespace.Siblings{}, []core.Path{directory})
-			require.NoError(t, err)
-			require.Equal(t, expected, times[directory].Created, directory)
-		}
-		first := link("a/b/c/d/1")
-		link("a/report")
-		unlink("a/b/c/d/1")
-		second := link("a/b/2")
-		link("a/b/3")
-		unlink("a/b/2")
+		first := f.linkLater("a/b/c/d/1")
+		f.linkLater("a/report")
+		f.unlinkLater("a/b/c/d/1")
+		second := f.linkLater("a/b/2")
+		f.linkLater("a/b/3")
+		f.unlinkLater("a/b/2")
 		for _, hasEmptiedRow := range []bool{true, false} {
 			hasRows, err := f.client.HasDeletedCreation(t.Context(), "a/b/c/")
 			require.NoError(t, err)
 			require.Equal(t, hasEmptiedRow, hasRows)
-			requireCreation("a/", first)
-			requireCreation("a/b/", second)
+			f.requireCreation("a/", first)
+			f.requireCreation("a/b/", second)
 			time.Sleep(3 * time.Minute)
 		}
-		unlink("a/b/3")
-		unlink("a/report")
+		f.unlinkLater("a/b/3")
+		f.unlinkLater("a/report")
 		time.Sleep(3 * time.Minute)
 		hasRows, err := f.client.HasDeletedCreation(t.Context(), "a/")
 		require.NoError(t, err)
 		require.False(t, hasRows)
+	})
+}
+
+// The rows of both directories precede the striped range in their stripe.
+func TestDeleteInARangeThatIsStripedFromWithinItsDirectory(t *testing.T) {
+	runStripeTest(t, 20, func(t *testing.T, f stripeFixture) {
+		f.stripeRange(shard.KeyRange{Start: "ci/3/m", End: buildRange.End})
+		created := f.linkLater("ci/3/y")
+		f.linkLater("ci/3/z")
+		f.unlinkLater("ci/3/y")
+		f.requireCreation("ci/3/", created)
+
+		f.linkLater("ci/4/a")
+		f.unlinkLater("ci/3/z")
+		time.Sleep(3 * time.Minute) // The rows are lifted to "ci/".
+		f.requireCreation("ci/", created)
 	})
 }

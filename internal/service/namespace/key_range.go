@@ -57,6 +57,9 @@ type rangeOperation[Request, Response any] struct {
 	callBatch   func(context.Context, *routing.Router, []fsm.Call[Request, Response])
 	newRequest  func(end shard.Key) Request
 	getShardEnd func(Response) shard.Key
+	// readsDirectoryRows makes callPaths cover all of a partly striped range in each stripe. The row of a directory has the
+	// directory's first key there, which can precede the striped paths.
+	readsDirectoryRows bool
 }
 
 // callRanges returns, for each of ranges, an error or responses that cover every key exactly once, even if

@@ -23,7 +23,11 @@ func (o rangeOperation[Request, Response]) callPaths(ctx context.Context, c Clie
 	var parts []keyRange
 	var owners []int
 	for index, keys := range ranges {
-		for _, part := range c.listStripedParts(keys) {
+		stripedParts := c.listStripedParts(keys)
+		if o.readsDirectoryRows && len(stripedParts) > 0 {
+			stripedParts = listStripeRanges(keys)
+		}
+		for _, part := range stripedParts {
 			parts, owners = append(parts, part), append(owners, index)
 		}
 	}
