@@ -145,7 +145,7 @@ The last design does not affect files of 47 MB, so that cell shows the noise. No
 On the quiet 32-core VM, a profile of 47 MB files has 8.3 ms for a MB, already with the change below: 1.9 to send, 1.4 to receive, 1.0 for the encoder, 1.0 for the hashes, 0.5 for the disk, 0.35 for the client's bytes, and 0.3 each for the
 test of compressibility and the scheduler. The scheduler is thus **not** why idle cores cost more, as we had guessed. The copies within those steps take 1.0 ms, so the likelier cause is that each step finds the bytes in another core's cache.
 
-A stripe of 9 to 20 MiB went through memory four times: for the parity, twice for the checksums, and for the parity's check. Those now share one pass over columns of 32 KiB, and the checksums are computed once.
+A stripe of 9 to 20 MiB went through memory four times: for the parity, twice for the checksums, and for the parity's check. Those now share one pass over columns of 32 KiB.
 
 | `BenchmarkEncoder` on four busy cores, µs for a MiB | Before | After |
 |---|---|---|
@@ -153,6 +153,10 @@ A stripe of 9 to 20 MiB went through memory four times: for the parity, twice fo
 | `rs(16,4)` | 382; 365; 357 | 202; 115; 193 |
 
 With four cores at work, that is at most 0.3 and 0.8 ms of CPU for a MB, which is within the noise of a whole save.
+
+That version computed the checksums only once, which was a mistake. Wrong bytes were still refused, but a miscomputed checksum went into all headers of its stripe. Its cell could then be neither read nor
+rebuilt, and the scrub, which compares digests, would not notice. The verifier now sums each column again while it is in the cache. In three alternating runs on busy cores, `rs(6,3)` took 132; 119; 240 µs against 84; 100; 208,
+and `rs(16,4)` 153; 225; 172 against 135; 202; 321. `TestEncoderWritesNoStripeWithWrongChecksums` fails without it.
 
 A fragment's catalog row needs no sync, since a start adopts a file without one. That is among [the trials for small saves](small-beside-large.md). Files of 5.3 MB took 11.1 and 11.3 ms for a MB
 without that sync, and 13.6 and 11.6 with it. So small a gain was not worth making adoption, which waits for a fence of the index, the normal end of a crash.

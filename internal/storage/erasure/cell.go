@@ -35,13 +35,18 @@ func (l Layout) writeHeader(stripe int64, fragment int, checksums, cell []byte) 
 
 // CheckCell returns core.ErrCorrupt unless cell is intact, and belongs to this encoding, stripe and fragment.
 func (l Layout) CheckCell(stripe int64, fragment int, cell []byte) error {
+	return l.checkHeader(stripe, fragment, cell, crc32.Checksum(cell[min(l.GetHeaderSize(), len(cell)):], castagnoli))
+}
+
+// checkHeader is CheckCell for a cell whose payload has the CRC32C payloadChecksum.
+func (l Layout) checkHeader(stripe int64, fragment int, cell []byte, payloadChecksum uint32) error {
 	var problem string
 	switch {
 	case len(cell) != l.GetCellSize(stripe):
 		problem = fmt.Sprintf("has %d bytes, expected %d", len(cell), l.GetCellSize(stripe))
 	case !bytes.HasPrefix(cell, l.encodeIdentity(stripe, fragment)):
 		problem = fmt.Sprintf("has the identity %x of another cell", cell[:identitySize])
-	case binary.BigEndian.Uint32(cell[identitySize+crc32.Size*fragment:]) != crc32.Checksum(cell[l.GetHeaderSize():], castagnoli):
+	case binary.BigEndian.Uint32(cell[identitySize+crc32.Size*fragment:]) != payloadChecksum:
 		problem = "does not match its checksum"
 	default:
 		return nil

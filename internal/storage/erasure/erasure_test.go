@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -180,6 +181,32 @@ func TestEncoderWritesNoStripeWithWrongParity(t *testing.T) {
 			require.Empty(t, sink.stripes)
 		}
 	}
+}
+
+// allocationSink calls onAllocate before each allocation.
+type allocationSink struct {
+	recordingSink
+	onAllocate func(size int)
+}
+
+func (s *allocationSink) Allocate(size int) []byte {
+	s.onAllocate(size)
+	return s.recordingSink.Allocate(size)
+}
+
+// The checksums are wrong until the check of the parity allocates its memory, as after a transient fault of the processor.
+func TestEncoderWritesNoStripeWithWrongChecksums(t *testing.T) {
+	correctTable := castagnoli
+	defer func() { castagnoli = correctTable }()
+	sink := &allocationSink{onAllocate: func(size int) {
+		if castagnoli = crc32.IEEETable; size == parityChunkSize {
+			castagnoli = correctTable
+		}
+	}}
+	encoder, err := NewEncoder(Layout{Scheme: core.Scheme{DataCount: 4, ParityCount: 2}, CellSize: testCellSize}, sink)
+	require.NoError(t, err)
+	require.ErrorIs(t, encoder.AppendBlock(make([]byte, 4*testCellSize)), core.ErrCorrupt)
+	require.Empty(t, sink.stripes)
 }
 
 // TestCellsMatchTheDiskFormat fails if a new version of the library changes its generator matrix.

@@ -15,6 +15,8 @@ type stripeVerifier struct {
 	sink Sink
 	// scratch has a chunk for each parity fragment.
 	scratch [][]byte
+	// checksums has the CRC32C of each payload of the next stripe so far, computed apart from those for the headers.
+	checksums []uint32
 	// partial holds the bytes of block nextIndex so far, if it spans cells.
 	partial   []byte
 	nextIndex int
@@ -22,9 +24,23 @@ type stripeVerifier struct {
 	tableChecksum uint32
 }
 
-// verifyStripe verifies the blocks that end in the next stripe. offsets has the start of each block
-// so far, and the end of the last.
-func (v *stripeVerifier) verifyStripe(stripe int64, payloads [][]byte, offsets []int64) error {
+// addToChecksums takes the next range of each payload.
+func (v *stripeVerifier) addToChecksums(chunks [][]byte) {
+	for fragment, chunk := range chunks {
+		v.checksums[fragment] = crc32.Update(v.checksums[fragment], castagnoli, chunk)
+	}
+}
+
+// verifyStripe checks the headers of the next stripe, and verifies the blocks that end in it. offsets has the start of each
+// block so far, and the end of the last.
+func (v *stripeVerifier) verifyStripe(stripe int64, cells [][]byte, offsets []int64) error {
+	for fragment, cell := range cells {
+		if err := v.code.checkHeader(stripe, fragment, cell, v.checksums[fragment]); err != nil {
+			return err
+		}
+	}
+	clear(v.checksums)
+	payloads := v.code.getPayloads(cells)
 	whole := Range{Offset: stripe * v.code.getStripeCapacity(), Length: v.code.GetStripeSize(stripe)}
 	for _, extent := range v.code.MapRange(whole) {
 		if err := v.verifyBytes(payloads[extent.Fragment][extent.Offset:][:extent.Length], offsets); err != nil {
