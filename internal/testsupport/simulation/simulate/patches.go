@@ -22,20 +22,9 @@ var activeMutation = os.Getenv(%q)
 func skipIf(isSkipped bool, function func() error) error { if isSkipped { return nil }; return function() }`
 
 var (
-	//go:embed patches/runtime.patch
-	runtimePatch string
-	//go:embed patches/stall.patch
-	stallPatch string
-	//go:embed patches/retention.patch
-	retentionPatch string
-	//go:embed patches/subtrees.patch
-	subtreePatch string
-	//go:embed patches/overload.patch
-	overloadPatch string
-	//go:embed patches/backlog.patch
-	backlogPatch string
-	//go:embed patches/offers.patch
-	offerPatch string
+	// These files apply in every run.
+	//go:embed patches/*.patch
+	patchFiles embed.FS
 	// Each section of these files breaks the product in one way, which some seed must catch.
 	// MUTATED is true only in the runs of that section.
 	//go:embed patches/mutations/*.patch
@@ -47,15 +36,20 @@ type mutation struct {
 	hunks []overlay.Hunk
 }
 
-// listMutations makes each mutation conditional, so that one build serves them all.
-func listMutations() (parsed []mutation) {
+// concatenateFiles returns the contents of the files that match pattern, in the order of their names.
+func concatenateFiles(files embed.FS, pattern string) string {
 	var patches strings.Builder
-	paths, _ := fs.Glob(mutationFiles, "patches/mutations/*") // embedded files cannot fail to be read
+	paths, _ := fs.Glob(files, pattern) // embedded files cannot fail to be read
 	for _, path := range paths {
-		patch, _ := mutationFiles.ReadFile(path)
+		patch, _ := files.ReadFile(path)
 		patches.Write(patch)
 	}
-	for _, section := range strings.Split(patches.String(), "\n=== ")[1:] {
+	return patches.String()
+}
+
+// listMutations makes each mutation conditional, so that one build serves them all.
+func listMutations() (parsed []mutation) {
+	for _, section := range strings.Split(concatenateFiles(mutationFiles, "patches/mutations/*"), "\n=== ")[1:] {
 		name, patch, _ := strings.Cut(section, "\n")
 		hunks := overlay.ParsePatch(strings.ReplaceAll(patch, "MUTATED", fmt.Sprintf("(activeMutation == %q)", name)))
 		for _, hunk := range hunks {
@@ -69,8 +63,7 @@ func listMutations() (parsed []mutation) {
 }
 
 func listHunks(withMutations bool) []overlay.Hunk {
-	hunks := overlay.ParsePatch(runtimePatch + stallPatch + retentionPatch + subtreePatch + overloadPatch + backlogPatch +
-		offerPatch)
+	hunks := overlay.ParsePatch(concatenateFiles(patchFiles, "patches/*.patch"))
 	if withMutations {
 		for _, mutation := range listMutations() {
 			hunks = append(hunks, mutation.hunks...)
