@@ -27,8 +27,11 @@ its old date. That keeps too much, and could not be modeled exactly. A row now h
 **A third fault** was found by a model that read the change. A striped range usually starts inside the newest directory. The row of that directory, and those of all its ancestors, then precede the range in their
 stripe, and the query read only the range. It now reads the whole directory in each stripe (`TestDeleteInARangeThatIsStripedFromWithinItsDirectory`).
 
+The same reading found a race, which no run has shown. The shards of a directory answer at different times, so a save in one and the last delete in another could make it seem empty, and its rows
+were lifted. The leader now asks again before it believes that. The test scripts the answers, and forces no such order in a cluster.
+
 **Limits.** Version 4 recorded no deletes, so its directories are dated as it dated them. A deleted file under a nested rule dates the enclosing directory too, which only keeps more. A split can strand one row for each
-directory across its boundary.
+directory across its boundary, and so can the delete of a file whose creation is dated into the future.
 
 **Tests.** `TestPartlyDeletedDirectoryDisplacesNoLaterOne`, `TestDirectoryPartlyDeletedBeforeItsRuleDisplacesNoLaterOne`, `TestDirectoryKeepsItsCreationUntilItIsEmpty`,
 `TestDeletesInEmptiedSubdirectoriesDateOnlyTheirAncestors`, both models, and the simulation's mutation `delete-makes-a-directory-new`.

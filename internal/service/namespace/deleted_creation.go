@@ -79,6 +79,14 @@ func (d *deletedCreation) addLifetimes(added []lifetime) {
 	}
 }
 
+// getLastDelete returns zero if d describes no file.
+func (d *deletedCreation) getLastDelete() core.Timestamp {
+	if len(d.Lifetimes) == 0 {
+		return 0
+	}
+	return d.Lifetimes[0].End
+}
+
 // findCreation returns the time since which the directory has had files, if its oldest one has the creation remaining.
 func (d *deletedCreation) findCreation(remaining core.Timestamp) core.Timestamp {
 	for _, next := range d.Lifetimes {

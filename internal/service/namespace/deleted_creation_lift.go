@@ -36,7 +36,7 @@ func applyLift(tx *fsm.Transaction, key shard.Key, request *liftRequest) (codec.
 		var passed deletedCreation
 		row := makeDirectoryRow(&tx.Reader, deletedCreationTable, key, length)
 		// A later delete may have followed the observation that this directory is empty.
-		if length > request.DirectoryLength && tx.Get(row, &passed) && passed.Lifetimes[0].End <= lifted.Lifetimes[0].End {
+		if length > request.DirectoryLength && tx.Get(row, &passed) && passed.getLastDelete() <= lifted.getLastDelete() {
 			lifted.addLifetimes(passed.Lifetimes)
 			removeDeletedCreation(tx, row)
 		}
@@ -81,14 +81,15 @@ func liftRows(ctx context.Context, leader *multiraft.Leader, calls []*liftCall) 
 		if err != nil {
 			return err
 		}
-		histories, err := NewClient(leader.Router()).queryHistories(ctx, batching.Map(climbing, func(call *liftCall) core.Path {
+		directories := batching.Map(climbing, func(call *liftCall) core.Path {
 			return getStoredDirectory(call.Key, call.Request.DirectoryLength).TrimStripe()
-		}))
+		})
+		isEmpty, err := findEmptyDirectories(ctx, directories, NewClient(leader.Router()).queryHistories)
 		if err != nil {
 			return err
 		}
 		for index, call := range climbing {
-			if call.Request.StaysQueued = histories[index].hasLinks; !call.Request.StaysQueued {
+			if call.Request.StaysQueued = !isEmpty[directories[index]]; !call.Request.StaysQueued {
 				call.Request.DirectoryLength = findParentLength(call.Key, call.Request.DirectoryLength-1)
 			}
 		}
@@ -106,6 +107,32 @@ func liftRows(ctx context.Context, leader *multiraft.Leader, calls []*liftCall) 
 	}
 	liftCommand.CallBatch(ctx, leader.Router(), changes) // The next pass repeats a failed call.
 	return nil
+}
+
+// findEmptyDirectories returns those of directories that had no file at some instant of the call. One query cannot show that,
+// because a save in a shard that has answered can precede a delete in one that has not. A second finds that file or its delete.
+func findEmptyDirectories(
+	ctx context.Context, directories []core.Path, queryHistories func(context.Context, []core.Path) ([]directoryHistory, error),
+) (map[core.Path]bool, error) {
+	histories, err := queryHistories(ctx, directories)
+	if err != nil {
+		return nil, err
+	}
+	var candidates []core.Path
+	var lastDeletes []core.Timestamp
+	for index, history := range histories {
+		if !history.hasLinks {
+			candidates, lastDeletes = append(candidates, directories[index]), append(lastDeletes, history.deleted.getLastDelete())
+		}
+	}
+	if histories, err = queryHistories(ctx, candidates); err != nil {
+		return nil, err
+	}
+	isEmpty := map[core.Path]bool{}
+	for index, history := range histories {
+		isEmpty[candidates[index]] = !history.hasLinks && history.deleted.getLastDelete() <= lastDeletes[index]
+	}
+	return isEmpty, nil
 }
 
 // climbWithinShard shortens the DirectoryLength of call while that directory is empty. It returns false at one that has no
