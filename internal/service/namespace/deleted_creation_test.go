@@ -94,7 +94,7 @@ func TestDeletesInEmptiedSubdirectoriesDateOnlyTheirAncestors(t *testing.T) {
 
 // The rows of both directories precede the striped range in their stripe.
 func TestDeleteInARangeThatIsStripedFromWithinItsDirectory(t *testing.T) {
-	runStripeTest(t, 20, func(t *testing.T, f stripeFixture) {
+	runStripeTest(t, 20, func(_ *testing.T, f stripeFixture) {
 		f.stripeRange(shard.KeyRange{Start: "ci/3/m", End: buildRange.End})
 		created := f.linkLater("ci/3/y")
 		f.linkLater("ci/3/z")
