@@ -52,6 +52,18 @@ On 12 processes with 546 shards and `NODE_GOMAXPROCS=4`, the two commits alterna
 A lookup on loopback takes 0.5 ms, and that is the whole gain. Twelve nodes cache most duplicates. **Offers save no CPU time,** although we had expected fewer frames: no replica is on the coordinator,
 so a new file has one more remote seal for the lookup that it spares. They add a fifth to the bytes between peers. We kept them for the round trip, which is a sixth of a save on separate machines.
 
+## The goals on 12 nodes
+
+`ROUNDS=1 NODES=12 SYSTEMS=native scripts/compare.sh serial 'small-duplicate --count 15000' 'read --count 60000'` ran alternately on a 32-core VM. *Before* is the commit "Record a power cut of
+400 hosts, and the run on 1,000 nodes". *After* has offers, notices and all other changes of that time. **All four goals are missed,** and no difference is clearly beyond the noise.
+
+| ms | Before | After | Goal |
+|---|---|---|---|
+| One client, p50 of a new file | 3.91; 4.08; 4.01 | 3.77; 4.07; 3.67 | 2.5 |
+| The same, of a duplicate | 2.34; 2.63; 2.68 | 2.60; 2.61; 2.48 | 1.6 |
+| 64 clients, CPU for a save | 3.43; 3.04; 3.16 | 2.94; 3.20; 2.94 | 1.2 |
+| The same, for a read | 0.82; 0.86; 0.90 | 0.81; 0.81; 0.82 | 0.4 |
+
 ## Claims
 
 An offer reaches no leader, so it takes no claim. Each host instead accepts one offer of a content in 10 s. That also covers a follower that has not yet learned of the `Commit`.
