@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"io"
@@ -118,17 +119,23 @@ func (s *simulation) checkFragmentMargin(file core.File, start time.Time) {
 				s.reportLoss("the fragments of an acknowledged save depend on two machines: path %s", file.Path)
 			}
 		}
-		if hasZoneLimit && !isReadableWithout(holders, func(h holder) bool { return h.machine.zone == first.machine.zone }) {
-			s.reportLoss("the fragments of an acknowledged save depend on zone %s: path %s", first.machine.zone, file.Path)
+		domain := first.machine.getFixedDomain()
+		if hasZoneLimit && !isReadableWithout(holders, func(h holder) bool { return h.machine.getFixedDomain() == domain }) {
+			s.reportLoss("the fragments of an acknowledged save depend on %s: path %s", domain, file.Path)
 		}
 	}
 }
 
-// hasZoneLimit reports whether codes have followed the present zones throughout, even beside a drain.
+// getFixedDomain returns the widest failure domain of m, in a seed for which hasZoneLimit holds.
+func (m *machine) getFixedDomain() string { return cmp.Or(m.site, m.zone) }
+
+// hasZoneLimit reports whether codes have followed the present domains throughout, even beside a drain. An upgrade replaces
+// the zones by the sites.
 func (s *simulation) hasZoneLimit() bool {
 	hostCounts := map[string]int{}
 	for _, i := range s.instances {
-		hostCounts[i.machine.zone]++
+		hostCounts[i.machine.getFixedDomain()]++
 	}
-	return !s.hasOperatorFaults && len(s.sites) == 0 && len(s.instances)-slices.Max(slices.Collect(maps.Values(hostCounts))) >= 3
+	hasFixedDomains := !s.hasOperatorFaults && (len(s.sites) == 0 || s.tunables.InitialVersion >= core.Version5)
+	return hasFixedDomains && len(s.instances)-slices.Max(slices.Collect(maps.Values(hostCounts))) >= 3
 }

@@ -82,7 +82,7 @@ func drawScenario() *scenario {
 	if drawBool(0.3) {
 		s.addBulkDisks()
 	}
-	hasIncident := true
+	hasIncident, needsOneDomain := true, false
 	switch {
 	case drawBool(0.06):
 		s.rounds[rand.IntN(len(s.rounds))] = (*simulation).destroyQuorum
@@ -98,10 +98,11 @@ func drawScenario() *scenario {
 	case drawBool(0.08):
 		s.rounds[0], s.initialHostCount, s.zones = (*simulation).stopAwaitedHosts, choose(8, 8, 11), []string{""}
 		s.tunables.DeadTimeout, s.tunables.RepairDelay = 2*time.Second, time.Hour
+		needsOneDomain = true
 	default:
 		hasIncident = false
 	}
-	if s.tunables.RepairDelay != time.Hour { // stopAwaitedHosts needs one domain.
+	if !needsOneDomain {
 		s.drawSites(hasIncident)
 	}
 	if s.initialHostCount > balance.SmallClusterVoters && drawBool(0.2) {
