@@ -37,10 +37,14 @@ const (
 	bulkIsFull
 )
 
+var (
+	failedBulkDisk = fault{"failed --disk", onVictim(func(i *instance) { i.breakBulkDisk(choose(bulkFails, bulkFailsSyncs)) })}
+	hungBulkDisk   = fault{"hung --disk", onVictim(func(i *instance) { i.breakBulkDisk(bulkHangs) })}
+)
+
 // bulkDiskFaults are enabled in the seeds whose nodes have bulk disks.
 var bulkDiskFaults = []fault{
-	{"failed --disk", onVictim(func(i *instance) { i.breakBulkDisk(choose(bulkFails, bulkFailsSyncs)) })},
-	{"hung --disk", onVictim(func(i *instance) { i.breakBulkDisk(bulkHangs) })},
+	failedBulkDisk, hungBulkDisk,
 	{
 		"full --disk", func(i *instance) {
 			setTemporarily(&i.disk.bulkFaults[rand.IntN(len(bulkDirectories))], bulkIsFull)
@@ -62,6 +66,11 @@ func (s *scenario) addBulkDisks() {
 	s.tunables.Blob.ExtentSize = choose[int64](8<<10, 64<<10, 256<<10)
 	s.tunables.Blob.HotReadRate = choose(0, 0.01)
 	enabled := []fault{choose(bulkDiskFaults...), choose(bulkDiskFaults...), choose(bulkDiskFaults...)}
+	// Few seeds would otherwise reach the marks of a failed or hung disk, and of one that a new node takes over.
+	enabled = append(enabled, choose(failedBulkDisk, hungBulkDisk, hungBulkDisk))
+	if s.hasOperatorFaults {
+		enabled = append(enabled, removedMetadata)
+	}
 	s.faults = append(s.faults, slices.Repeat(enabled, 1+len(s.faults)/(1+len(enabled)))...)
 }
 

@@ -21,6 +21,8 @@ const (
 	maxCloneStartDelay = 2 * time.Second
 )
 
+var removedMetadata = fault{"removed metadata", asNodeLoss(func(i *instance) { i.damageMetadata(i.disk.removeMetadata) })}
+
 // operatorFaults are an operator's procedures and mistakes. Unlike infrastructureFaults, most last.
 var operatorFaults = []fault{
 	{"new address", func(i *instance) { i.reconfigure(func() { i.address = i.allocateName("address") }) }},
@@ -33,7 +35,7 @@ var operatorFaults = []fault{
 	{"cloned disk deleted while the original is paused", deleteCloneDuringPause},
 	{"addresses of a file's holders reused", displaceHolders},
 	{"unmounted disk", asNodeLoss(unmountDisk)},
-	{"removed metadata", asNodeLoss(func(i *instance) { i.damageMetadata(i.disk.removeMetadata) })},
+	removedMetadata,
 	{"truncated log", asNodeLoss(func(i *instance) { i.damageMetadata(i.disk.truncateNewestLog) })},
 	{"disk moved to a new machine", func(i *instance) { i.moveDisk(i.newMachine()) }},
 	{"disk moved to another member's machine", moveDiskToMember},
