@@ -48,3 +48,39 @@ A model that had written none of these changes read them, up to the commit "Let 
 | `TestReadMarksCorruptFragment`, `corruptFiles`, `TestDeferredAppendLeavesWithAnAppendOfAnotherShard`, `TestRetryAfterIsHonoredAndDoubles` | Stricter | Each keeps its old assertion, and has more cases. |
 | `TestHotFileLargerThanCacheUsesOnlyAWindow`, `TestCodedRangeReadsOnlyItsFragments`, the split rate and the codes of hard disks | Intended | The first two keep their assertions for the new paths. The others assert the new values exactly. |
 | The registry's tests moved; the front ends' tests use a gate; `TestTrees` is `TestRecursiveTransfers` | As strict | No assertion changed. |
+
+## With offers, sites, eviction and deferred repairs
+
+A model that wrote none of it read these changes, up to the commit "Check reported blobs under faults, and record the check". No test was deleted, and no fault test got other limits, timing or seeds.
+
+| What changed | Verdict | Evidence |
+|---|---|---|
+| The mutation `encoding-wrong-parity` follows the encoder, which computed each checksum once | The mutation is as strict. **The encoder was weaker, restored** | Seed 2 catches the mutation. The encoder had stopped [checking its headers](inline-coding.md#one-pass-over-a-stripe). |
+| `checkFragmentMargin` skipped the loss of a zone in all seeds with sites | **Weaker, restored** | `checkSiteLoss` was to replace it, but runs only while a site is cut off. It now checks the sites. Only seeds that get their sites by an upgrade skip it. |
+| Seeds with a repair delay of an hour never had sites | **A gap, closed** | That delay was taken as the mark of one incident, although a third of all seeds draw it. |
+| `eviction.patch` | **Never applied, restored** | It was not embedded, so no delete was delayed and no queue was shorter than its range. All files in the directory are now embedded. |
+| New incidents and clients shift the draws of all seeds | **Three marks were too rare, restored** | In 120 seeds, one disk hung, two failed and none was taken over. Seeds with `--disk` now draw those faults more often. |
+| The checks' call timeout grows with the delay between sites | As strict without sites | It is up to 65 s with them, for all calls of the checks and not only `fsck`. The 5 minutes for convergence are unchanged. |
+| With sites, a read precedes the save by hash in `linkFreshContents` | A gap in a new check | The manual limits the promise for sites over 4 ms apart. The check also excuses nearer ones. |
+| `replaceFiles` also deletes through nodes that do not know the rule; `corruptBlobBeforeDuplicate` draws more small contents | Stricter; as strict | Half of the latter's draws keep the old range. |
+| The mutation `offer-confirms-a-blob-unread` was dropped | Replaced | `TestOfferHealsDamagedReplicas` fails with it. |
+| `TestDirectoryPartlyDeletedBeforeItsRuleDisplacesNoLaterOne`, and the models of retention and usage | Stricter | The expected failure became exact assertions. None had a striped range that starts inside a directory, which [hid a bug](bugs/partly-deleted-directory-displaces-a-build.md). |
+| `TestEachRelapseDoublesTheRecovery`: its last case has 10 more normal samples, and time passes | Intended, as strict | The window now starts at the recovery, which takes those 10. `TestRelapseOfDiskOrNetworkDoublesTheRecovery` checks both sides of it to the second. |
+| The same test gives each starved sample the whole required excess | As strict | The count of samples then decides alone. `TestModerateLatenessGivesTheVerdictOnlyIfItLasts` covers the sum. |
+| `TestLeaderSleepsDuringADeferralAndRepeatsALostAppend` waits 7 ticks instead of 3; the leader in `TestLateLeaderOfASlowClusterCausesFewChecks` gets 2 calls | Intended | Both follow the design, with the old slack and an exact count. A lost append is repeated later than before. |
+| `TestBusiestIdleNodeIsIndependentOfClusterSize` starts its window a minute later | As strict | The limits are unchanged, and the window was always meant to follow the first audit. |
+| `TestSaveDoesNotWaitForOneSlowBlobHost` has 100 KiB, and counts the delayed fsync later | As strict | A smaller body would not reach the slow host. `TestSaveContinuesAfterLostOffers` covers that size. |
+| `TestBatchOfSmallDuplicatesWithTheMarginReadsNoBlob`, the staggered lookups, `TestNothingExpiresBetweenAForcedRecoveryAndItsResume`, the status page | Stricter | Each keeps its assertions or follows the new text, and has more cases. The first could not fail before. |
+| `addContent` accepts a refusal during an eviction | As strict | The limit is unchanged. A refusal needs a full cache, and two other tests require that added content exists. |
+| The limits of a tree's reads and requests | Intended, as strict | Each test exceeds the new limit by the same margin. |
+| Every fifth save of a tree in the fault tests has no base | Intended | It adds the path of a restore, and answers no failure. The other saves keep their bases. |
+| The survivor of `TestCheckIgnoresTheCachedEntriesOfAnAbandonedRange` | As strict | It is the same node wherever the old choice did not panic. |
+
+| New protocol | Mutations in the simulation | Without one |
+|---|---|---|
+| Offers, notices | Two each | The early removal of a notice is a mutation of the model, and fails `TestLateCommitListsThreeReplicasAndItsNoticeIsRemoved`. |
+| Deferred repair | Three | Batched repairs of small replicas |
+| Sites | Four | Partial sums, whose result must match the cell's checksum, and the detached `Commit`, which a lost `Commit` already resembles |
+| Eviction, kept files | Nine | One limit for several rules under a quota. The simulated cache has no quota. |
+| Responses on the caller's connection | None | The simulated network has no return path, though it reorders messages. `TestReplyTakesTheLastAcceptedPathFromVersion5` fails without the gate. |
+| Shared entries, later repetitions | None | They change only the timing. |
