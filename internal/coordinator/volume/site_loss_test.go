@@ -14,6 +14,9 @@ import (
 
 // The other sites take longer than all hedges, so hosts in the coordinator's own site would seal first.
 func TestSaveWaitsForAReplicaInASecondSite(t *testing.T) {
+	// The first blob of a host takes two fsyncs. The write that follows a timed-out offer may wait for those and for
+	// its own, and all three must end within blobrpc.ProgressTimeout.
+	const syncDelay = 3 * time.Second
 	for _, sites := range []string{"abcabc", "abcabcabc", "ababab"} {
 		for _, size := range []int{1000, 3 << 20} {
 			synctest.Test(t, func(t *testing.T) {
@@ -21,7 +24,7 @@ func TestSaveWaitsForAReplicaInASecondSite(t *testing.T) {
 				c := testCluster{t, nodetest.Start(t, len(sites), nodetest.AssignSites(sites),
 					delayBlobSyncs(func(config *node.Config) time.Duration {
 						if isDelayed.Load() && config.Site != "a" {
-							return 4 * time.Second
+							return syncDelay
 						}
 						return 0
 					}))}
