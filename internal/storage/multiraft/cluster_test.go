@@ -101,6 +101,8 @@ type testCluster struct {
 	lostNodes []core.NodeID
 	// version is that of a starting node.
 	version core.ClusterVersion
+	// hasScatteredKeys is HostedMachine.HasScatteredKeys of a starting node.
+	hasScatteredKeys bool
 	// syncBlockers maps a node to a channel whose closing its fsyncs wait for.
 	syncBlockers sync.Map
 
@@ -184,11 +186,13 @@ func (c *testCluster) startNode(node core.NodeID) {
 		Logger: logger, OnFatal: onFatal,
 	})
 	require.NoError(c, err)
+	machine := newCounterMachine(c.deliverSecondAttempts)
+	machine.HasScatteredKeys = c.hasScatteredKeys
 	c.stores[node], err = Open(Config{
 		HasCurrentMembers: func() bool { return true },
 		DB:                db, FS: c.disks[node], SnapshotDirectory: "snapshots", Router: c.attachRouter(node),
 		Members:  staticMembers{},
-		Machines: []HostedMachine{newCounterMachine(c.deliverSecondAttempts)}, Tasks: []Task{c.publishDescriptor},
+		Machines: []HostedMachine{machine}, Tasks: []Task{c.publishDescriptor},
 		Logger: logger, OnFatal: onFatal, MaxLogBytes: max(c.maxLogBytes, 8<<10), ResultRetention: 4 * time.Second,
 		MaxBufferedBytes: c.maxBufferedBytes, MaxTotalLogBytes: c.maxTotalLogBytes,
 		Clock: func() time.Time {

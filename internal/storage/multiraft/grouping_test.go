@@ -29,10 +29,10 @@ func TestOverlappingRequestsForScatteredKeysShareEntries(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, 3, func(c *testCluster) {
+				c.hasScatteredKeys = test.hasScatteredKeys
+				c.restartNodes()
 				c.incrementCounter("a", 1)
 				c.waitUntilIdle()
-				leader := c.stores[1].listReplicas()[0]
-				leader.postFunction(func() { leader.machine.HasScatteredKeys = test.hasScatteredKeys })
 				c.network.SetFaults(rpctest.Faults{MinDelay: test.roundTrip / 2})
 				firstIndex, waits := c.getLastIndex(1), make([]time.Duration, test.requestCount)
 				var requests sync.WaitGroup
