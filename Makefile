@@ -28,10 +28,10 @@ test:
 	$(MAKE) test-upgrade UPGRADE_TESTS='AfterCrash|Rolling'
 
 # RACE=1 requires a C compiler. With more than one CPU, timers under testing/synctest can crash the
-# race detector of Go 1.26. See journal/race-detector.md.
+# race detector of Go 1.26, and parallel tests would share that CPU. See journal/race-detector.md.
 .PHONY: test-unit
 test-unit:
-	$(if $(RACE),CGO_ENABLED=1) go test $(if $(RACE),-race -cpu 1) ./client/... ./cmd/... ./internal/...
+	$(if $(RACE),CGO_ENABLED=1) go test $(if $(RACE),-race -cpu 1 -parallel 1 -timeout 30m) ./client/... ./cmd/... ./internal/...
 
 # One package at a time, because each has a test that must not compete for the CPU.
 # The test cache cannot see the sources of the binary that these tests build.
