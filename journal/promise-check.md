@@ -4,7 +4,7 @@ The code's own tests could share its blind spots. This check was made apart from
 it lists what the design and the docs promise, asks whether each test can fail, and repeats the fault
 runs on commit `39b0ecd` with unused seeds. [power-cut-check.md](power-cut-check.md) says why it needs
 separate VMs. A [second](#second-check), a [third](#third-check), a [fourth](#fourth-check), a
-[fifth](#fifth-check), a [sixth](#sixth-check), a [seventh](#seventh-check) and an [eighth check](#eighth-check) cover later commits.
+[fifth](#fifth-check), a [sixth](#sixth-check), a [seventh](#seventh-check), an [eighth](#eighth-check) and a [ninth check](#ninth-check) cover later commits.
 
 ## Promises and evidence
 
@@ -691,3 +691,64 @@ copy no longer reports garbage. A `declare-lost` of two of three voters passed o
 Separate machines and real hard disks; a power cut of only some nodes; full, slow or hung disks; wrong clocks; the removal of expired
 tokens, which takes a day; and, under load, the recovery of a lost quorum, retention, quotas, proofs of possession and TLS. The flapping
 was not run on `704c5f7`, so it is not shown to find that release's two leaders. Few blobs returned to the hot tier, if any.
+
+## Ninth check
+
+This check covers offers, notices, deferred repair, maintenance, sites and the lifetimes of deleted files. A model that wrote none of it ran builds from
+`909a7443` to `469478f1`, as 4 to 16 processes on four shared cores, with their data on tmpfs. Its scripts are not in the repository. Partitions dropped
+packets in the kernel. Power cuts, delays and stalled syncs came from the fault injector. Most runs used `--reclaim-delay 0s` and `--epoch-interval 1s`.
+
+Each client owns its paths, and knows their possible states. After 60% of its saves, it at once saves by hash or reads through a random node. Almost half of the saves use one of 40
+shared contents, which keep losing their last path. A run of this load ends with a read of every path, and most with `fsck --verify` and a delete of all paths.
+
+### Can the ninth check fail?
+
+| Planted defect | Result in 12 s of load |
+|---|---|
+| A miss reads no notices, and `Commit`s are 4 s late. | 118 of 192 saves by hash missed. |
+| Acquisitions are dropped. | 101 reads got 500. |
+
+### Results of the ninth check
+
+No run violated P1 to P6.
+
+| Promise | Run | Result |
+|---|---|---|
+| P1 to P5 with offers; acknowledged content is found by its hash | 9 to 12 hosts, 125,404 operations, 77 faults: power cuts, pauses, partitions, slow links, stalled syncs, old and full disks, drains and a replacement. In three of the four runs, the index split into 23 to 29 shards. | No wrong answer or miss |
+| The upgrade from `e0dbde8` can be rolled back | 9 and 10 hosts, 38,004 operations: upgrade, rollback, upgrade, a finalization beside a dead host, and a power cut of all nodes | The same |
+| Every front end sees a file whose `Commit` is late | 27 uses through the native API, the CLI, S3 and the registry, at two sizes, with `Commit`s and acquisitions delayed by 4 s | All pass with notices. With distant sites, a save by hash and a registry mount ask for the bytes, as documented for a save by hash. |
+| `ok-to-stop`, `node remove` and `declare-lost` allow for those files | 24 rounds of 40 files in that build, whose coordinator then loses power | All are readable. |
+| P6 with a deferred repair | 15 and 16 hosts, 12 rounds: an awaited host and a second fault. Two more are killed as soon as `status` shows a tolerance of 2. | All files are readable. |
+| P6 during a maintenance | Two of 14 hosts, or one of three zones, are away, and two others are destroyed in turn. 8,467 operations | Nothing is lost. The second cluster serves again when its zone returns. |
+| Three sites survive the loss of one | Round trips of 40 and 150 ms, 21,948 operations: a site is cut off beside a restart, loses power, flaps, is in maintenance and is destroyed. | 3,510 reads of recently written paths succeed. Three saves by hash miss during faults, which the manual allows. |
+| Two sites keep the content of a lost one | 8 hosts, 1,484 paths, `declare-lost` of four | No path is lost. |
+| Sites can be added, drained and removed | 9 hosts get labels, and a site loses power as soon as `status` tolerates that. One of four sites with 6,000 files is drained during power cuts. | All files are readable. |
+| P3 beside a deposed leader in a home site | 23,839 reads of one counter, 18 partitions and pauses | No stale read |
+| 200 prefixes can have a home | 6 hosts, whose namespace splits into 629 shards and merges again, under load | No error |
+| `--keep-last` allows for deletes from before the rule | 120 prefixes with 69 random saves and deletes each, on over 200 shards, during power cuts | Exactly the 228 of 1,679 files that a model of the rule selects are deleted. |
+| P5 for pending blobs beside 35 namespace shards | Default intervals, and 654 pending blobs after pauses and power cuts | `fsck` passes after 173 s. |
+| Coded uploads survive two hosts or a zone | 285 uploads on 12 hosts, with kills and pauses in the body | All are readable. |
+| The rate limit starves no large transfer | `GOMAXPROCS=1`, and 144 files of 5 to 48 MiB through one node, beside small saves and paused hosts | The slowest save takes 4.3 s, and the slowest read 2.7 s. |
+| A full cluster refuses saves, and recovers | 53,654 operations fill nine file systems, and then all nodes lose power. | Nothing is lost, and saves resume after the deletes. |
+| Bad input is refused | About 60 calls of `node maintenance`, `drain`, `ok-to-stop` and `home` | Each refusal names its cause. |
+
+### Findings of the ninth check
+
+**The repair of a silent site makes coded files depend on both others.** On 12 hosts, one of three sites was stopped for ten dead timeouts. Repair replaced `rs(6,3)` in three
+sites with `rs(4,2)` in two. The site then returned intact, another was destroyed, and 22 of 32 coded files were lost. On 9 hosts with an announced maintenance, none was.
+No promise covers those two overlapping failures. The manual now [describes the risk](../docs/operations/sites.md#a-long-outage).
+
+| Smaller finding | State |
+|---|---|
+| During the maintenance of one of three zones or sites, new large files keep their replicas beside their code, and `status` reports `repair_failing` and `content_misplaced`. | Documented |
+| `status` counts only content that the index lists. With the 4 s delay, it showed a tolerance of 2 for files with one or two replicas, and 12 of 16 kills of two hosts then made some unavailable. | Not tried without that delay. `ok-to-stop` waits for such files. |
+| Four saves by hash, during a power cut or a partition, got 503 with "was fenced or overtaken 8 times". Their logs show unanswered probes and waits for a repair, and no link. | The refusal is safe, but its message names the wrong cause. |
+| With the 4 s delay, one run reported `cleanup_failing` for 80 s, while its log showed timeouts of the watermark. | Not seen without that delay |
+
+Two runs were repeated after the whole machine had stalled for about a minute under memory pressure. A first run with 200 homes shared its cores with several other clusters,
+and `status` then took over 10 s during a storm of elections.
+
+### Not covered by the ninth check
+
+Separate machines, real disks, wrong clocks and TLS; trees, the build caches and eviction; and histories of one path with concurrent writers. A power cut discards only unsynced appends,
+so it does not test the seals that overwrite the zeros ahead of small blobs.
