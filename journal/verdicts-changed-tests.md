@@ -57,9 +57,9 @@ A model that wrote none of it read these changes, up to the commit "Check report
 |---|---|---|
 | The mutation `encoding-wrong-parity` follows the encoder, which computed each checksum once | The mutation is as strict. **The encoder was weaker, restored** | Seed 2 catches the mutation. The encoder had stopped [checking its headers](inline-coding.md#one-pass-over-a-stripe). |
 | `checkFragmentMargin` skipped the loss of a zone in all seeds with sites | **Weaker, restored** | `checkSiteLoss` was to replace it, but runs only while a site is cut off. It now checks the sites. Only seeds that get their sites by an upgrade skip it. |
-| Seeds with a repair delay of an hour never had sites | **A gap, closed** | That delay was taken as the mark of one incident, although a third of all seeds draw it. |
+| Seeds with a repair delay of an hour never had sites | **A gap, closed** | That delay was taken as the mark of one incident, although a third of all seeds draw it. 48 seeds passed in which sites were forced, and mostly that delay. |
 | `eviction.patch` | **Never applied, restored** | It was not embedded, so no delete was delayed and no queue was shorter than its range. All files in the directory are now embedded. |
-| New incidents and clients shift the draws of all seeds | **Three marks were too rare, restored** | In 120 seeds, one disk hung, two failed and none was taken over. Seeds with `--disk` now draw those faults more often. |
+| New incidents and clients shift the draws of all seeds | **Six marks were too rare, restored** | In 120 seeds, one disk hung, two failed and none was taken over. In 200, one relay skipped its parent, three slow nodes recovered and four uploads fell back. Those faults are now drawn more often, and the rarest mark of seeds 1 to 200 has 6. |
 | The checks' call timeout grows with the delay between sites | As strict without sites | It is up to 65 s with them, for all calls of the checks and not only `fsck`. The 5 minutes for convergence are unchanged. |
 | With sites, a read precedes the save by hash in `linkFreshContents` | A gap in a new check | The manual limits the promise for sites over 4 ms apart. The check also excuses nearer ones. |
 | `replaceFiles` also deletes through nodes that do not know the rule; `corruptBlobBeforeDuplicate` draws more small contents | Stricter; as strict | Half of the latter's draws keep the old range. |
@@ -81,6 +81,6 @@ A model that wrote none of it read these changes, up to the commit "Check report
 | Offers, notices | Two each | The early removal of a notice is a mutation of the model, and fails `TestLateCommitListsThreeReplicasAndItsNoticeIsRemoved`. |
 | Deferred repair | Three | Batched repairs of small replicas |
 | Sites | Four | Partial sums, whose result must match the cell's checksum, and the detached `Commit`, which a lost `Commit` already resembles |
-| Eviction, kept files | Nine | One limit for several rules under a quota. The simulated cache has no quota. |
+| Eviction, kept files | Nine, each caught within 43 seeds once `eviction.patch` applies | One limit for several rules under a quota. The simulated cache has no quota. |
 | Responses on the caller's connection | None | The simulated network has no return path, though it reorders messages. `TestReplyTakesTheLastAcceptedPathFromVersion5` fails without the gate. |
 | Shared entries, later repetitions | None | They change only the timing. |

@@ -20,12 +20,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/scheduler"
 )
 
-// injectFaultsBesideCodedUploads disturbs some uploads while most hosts are still healthy.
+// injectFaultsBesideCodedUploads disturbs some uploads and a pull storm while most hosts are still healthy.
 func (s *simulation) injectFaultsBesideCodedUploads(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { s.injectFaults(ctx) })
 	choose(s.instances...).saveConcurrently()
+	disturbCodedUpload(choose(s.instances...))
+	disturbPullStorm(choose(s.instances...))
 	disturbCodedUpload(choose(s.instances...))
 }
 

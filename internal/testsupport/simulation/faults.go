@@ -48,6 +48,7 @@ var infrastructureFaults = []fault{
 	{"lossy network", degradeNetwork},
 	{"stalled disk", func(i *instance) { holdUntil(&i.disk.stalledUntil) }},
 	{"slow disk", slowDownDisk},
+	{"slow disk", slowDownDisk}, // twice, because few last until a verdict and its recovery
 	{"full disk", func(i *instance) { holdUntil(&i.disk.fullUntil) }},
 	{"failed fsync", func(i *instance) { setTemporarily(&i.disk.failsNextSync, true) }},
 	{"clock jump", onVictim(shiftClock)},
