@@ -13,11 +13,12 @@ import (
 )
 
 // The other sites take longer than all hedges, so hosts in the coordinator's own site would seal first.
+// Only in abcaaa must the hedges choose such a host.
 func TestSaveWaitsForAReplicaInASecondSite(t *testing.T) {
 	// The first blob of a host takes two fsyncs. The write that follows a timed-out offer may wait for those and for
 	// its own, and all three must end within blobrpc.ProgressTimeout.
 	const syncDelay = 3 * time.Second
-	for _, sites := range []string{"abcabc", "abcabcabc", "ababab"} {
+	for _, sites := range []string{"abcabc", "abcabcabc", "ababab", "abcaaa"} {
 		for _, size := range []int{1000, 3 << 20} {
 			synctest.Test(t, func(t *testing.T) {
 				var isDelayed atomic.Bool
