@@ -1,7 +1,7 @@
 # The race detector in CI
 
-The simulation interleaves goroutines only where they block or lock, so it cannot find data races. CI
-therefore runs the unit tests with `-race`. Plain `make test` does not, because that needs a C compiler.
+The simulation interleaves goroutines only where they block or lock, so it cannot find data races.
+`make test-unit RACE=1` therefore runs the unit tests with `-race`. Plain `make test` does not, because that needs a C compiler.
 
 The first run found no race, and took 10 minutes of CPU on a 2-core VM, compilation included. The second
 died in `internal/service/control` with a segmentation fault inside ThreadSanitizer, while a timer started a
@@ -43,6 +43,34 @@ Twelve further runs on a loaded 32-core VM made three more tests fail.
 With the detector, `.ci/run` on two cores with an empty build cache had not reached the linters after
 18 minutes. The detector therefore has its own command.
 
+We measured again at 9a45b31c, for a CI with 32 cores that takes 15 minutes and may take 4 more. The run had an empty build
+cache, and 24 cores of a VM whose load average was between 40 and 290. It took 14 minutes, and 84 minutes of CPU. Both are
+lower than a complete run's on that VM, because four packages reached `go test`'s timeout of 10 minutes. We did not measure on an idle machine.
+
+| Package | CPU time | Method |
+|---|---|---|
+| `internal/coordinator/volume` | 703 s | Sum over one process for each test. It had used 290 s at the timeout. |
+| `internal/node` | 502 s | The same, and 296 s |
+| `internal/api/registry` | 329 s | The same, and 271 s |
+| `internal/background/maintenance` | 275 s | The package's process |
+| `internal/api/admin`, `internal/storage/multiraft`, `internal/server` | 206 to 217 s each | The same |
+
+The detector stays out of `.ci/run`, for these reasons:
+
+- With `-cpu 1`, a package takes about its CPU time, on any number of cores. The slowest takes 5 to 12 minutes.
+- Beside the simulation, it would compete for memory too. The tests of `internal/server` held 13 GiB, those of
+  `internal/api/reapi` 7 GiB, and single workers of the simulation up to 8 GiB.
+- No complete run has passed yet, although each test has.
+
+The first reason would end with one process for each test. The longest took 73 s, and 84 minutes on 32 cores are 2.6 minutes.
+That needs a runner, which we have not built.
+
+| Symptom in that run | Cause | Fix |
+|---|---|---|
+| The only data race, in `TestOverlappingRequestsForScatteredKeysShareEntries` | The test changed the machine of a running replica. | It restarts the nodes with that machine. |
+| 16 tests of `internal/api/reapi` failed, most because their cluster was not ready in 5 minutes | `-cpu 1` does not lower `-parallel`, so all their clusters shared one CPU. | `-parallel 1`, with which the package takes 143 s |
+| A save in `client` and one in `internal/api/registry` timed out, and `TestWorkloads` counted 15 connections in place of 4 | Probably the VM's overload. All three passed when repeated. | None |
+
 ## On real processes
 
 Unit tests never combine the front ends, TLS and real disks under faults. So we also built `dedupvol` with `-race`, and gave the
@@ -52,3 +80,4 @@ soak's `-prebuilt` a script that starts it with `GORACE=log_path=...`, because t
 |---|---|---|
 | Shortly after 4240b12 | One race, in a test that read the requests of a running `PutAll`. Two tests of allocation counts failed, and are now excluded under `-race`. | 32 faults, no report |
 | 4744cd3 | No race. `TestCluster/lost_response` failed, because it counted a request more; by the code, the client's probe of a slow endpoint. It now counts only writes. | 48 faults, no report |
+| 9a45b31c | One race, in a test. See [Not in CI](#not-in-ci). | Not run |
