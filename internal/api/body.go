@@ -34,6 +34,17 @@ func WrapBufferedBody(w http.ResponseWriter, r *http.Request) io.Reader {
 	return wrapBody(w, r, time.Now().Add(BufferedBodyTimeout))
 }
 
+// GetMaxUnreadBytes returns how much of the body of r the server may buffer before it is read.
+func GetMaxUnreadBytes(r *http.Request) int64 {
+	switch {
+	case r.ProtoMajor == 1:
+		return 0
+	case r.ContentLength < 0:
+		return HTTP2WindowSize
+	}
+	return min(r.ContentLength, HTTP2WindowSize)
+}
+
 // CheckBodyLength refuses an upload whose body net/http takes for empty, because HTTP/1.0 has no chunked encoding.
 func CheckBodyLength(r *http.Request) error {
 	if !r.ProtoAtLeast(1, 1) && r.Header["Content-Length"] == nil {

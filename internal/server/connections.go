@@ -40,6 +40,7 @@ type connection struct {
 	table           *connectionTable
 	conn            net.Conn
 	isAuthenticated atomic.Bool
+	isAborted       atomic.Bool
 
 	requestCount int
 	isRemoved    bool
@@ -92,11 +93,7 @@ func (t *connectionTable) evictOldest(candidates *list.List) bool {
 		return false
 	}
 	t.removeConnection(oldest)
-	conn := unwrapConn(oldest.conn) // The alert that TLS sends could block.
-	if socket, ok := conn.(*batchingConn); ok {
-		conn = socket.TCPConn // An evicted connection does not linger.
-	}
-	_ = conn.Close() // It fails only if net/http has closed it.
+	oldest.Abort()
 	return true
 }
 
@@ -153,6 +150,16 @@ func (c *connection) MarkAuthenticated() {
 	defer c.table.mu.Unlock()
 	c.isAuthenticated.Store(true)
 	c.moveToList(nil)
+}
+
+// Abort implements access.Connection.
+func (c *connection) Abort() {
+	c.isAborted.Store(true)
+	conn := unwrapConn(c.conn) // The alert that TLS sends could block.
+	if socket, ok := conn.(*batchingConn); ok {
+		conn = socket.TCPConn // An aborted connection does not linger.
+	}
+	_ = conn.Close() // It fails only if it is closed already.
 }
 
 // moveToList requires table.mu. target may be nil.

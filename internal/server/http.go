@@ -19,7 +19,7 @@ const (
 	maxHTTP2FrameSize   = 16 << 10
 	maxHTTP2StreamCount = 250
 	// http2ConnectionWindowSize lets an upload continue while all others of its connection wait with full windows, for memory
-	// or for its claim. Admission accounts for the window of each stream.
+	// or for its claim. Admission or the streamTable accounts for the window of each stream.
 	http2ConnectionWindowSize = maxHTTP2StreamCount * api.HTTP2WindowSize
 )
 
@@ -46,7 +46,7 @@ func newClientServer(
 		connections.recordState(conn, state)
 		drainer.recordState(conn, state)
 	}
-	handler = limitStalls(batchResponses(handler), api.BodyStallTimeout)
+	handler = limitStalls(batchResponses(newStreamTable(maxOverdueBytes).trackStreams(handler)), api.BodyStallTimeout)
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)

@@ -31,6 +31,8 @@ type Node struct {
 	PeerAddress string
 	// Binary, if not empty, replaces the cluster's in the next Start.
 	Binary string
+	// ServeFlags follow the cluster's in the next Start.
+	ServeFlags []string
 
 	cluster *Cluster
 	// process is nil once the test has accounted for its exit.
@@ -53,7 +55,7 @@ func (n *Node) Start() {
 		"serve", "--data", n.DataDirectory, "--host", n.Host, "--zone", n.Zone,
 		"--listen", strings.TrimPrefix(n.URL, "http://"), "--peer-listen", n.PeerAddress,
 		"--join", strings.Join(peers, ","),
-	}, c.config.ServeFlags)...)
+	}, c.config.ServeFlags, n.ServeFlags)...)
 	process.Path = cmp.Or(n.Binary, process.Path)
 	if n.Site != "" { // Earlier releases lack the flag.
 		process.Args = append(process.Args, "--site", n.Site)

@@ -90,6 +90,8 @@ func StartRequest(ctx context.Context, controller *admission.Controller, options
 // Connection is a client's connection, which the server protects once it has carried a valid token.
 type Connection interface {
 	MarkAuthenticated()
+	// Abort closes the connection without sending anything.
+	Abort()
 }
 
 type connectionKey struct{}

@@ -50,17 +50,19 @@ func newController(limits Limits) *admission.Controller {
 
 // estimateOverhead returns the memory that net/http may hold for r before a front end runs.
 func estimateOverhead(r *http.Request) int64 {
+	if reapi.IsCall(r) { // A call declares no length, and its front end accounts for the window.
+		return EstimateHeaderBytes(r)
+	}
+	return EstimateHeaderBytes(r) + api.GetMaxUnreadBytes(r)
+}
+
+// EstimateHeaderBytes returns the memory that the target and the headers of r occupy.
+func EstimateHeaderBytes(r *http.Request) int64 {
 	byteCount := 2 * len(r.RequestURI) // raw and decoded
 	for name, values := range r.Header {
 		for _, value := range values {
 			byteCount += headerFieldCost + len(name) + len(value)
 		}
 	}
-	switch {
-	case r.ProtoMajor == 1, reapi.IsCall(r): // A call declares no length, and its front end accounts for the window.
-		return int64(byteCount)
-	case r.ContentLength < 0:
-		return int64(byteCount) + api.HTTP2WindowSize
-	}
-	return int64(byteCount) + min(r.ContentLength, api.HTTP2WindowSize)
+	return int64(byteCount)
 }

@@ -16,8 +16,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 )
 
-// writeTimeoutPerByte lets a client read as slowly as 5 kB/s.
-const writeTimeoutPerByte = 200 * time.Microsecond
+const (
+	// writeTimeoutPerByte lets a client read as slowly as 5 kB/s.
+	writeTimeoutPerByte = 200 * time.Microsecond
+	// resetTimeout bounds the wait for the reset of an HTTP/2 stream, which a full socket delays.
+	resetTimeout = 500 * time.Millisecond
+)
 
 var errPreempted = fmt.Errorf("%w: the transfer was aborted, because its token holds more than its share of the node",
 	core.ErrOverloaded)
@@ -121,9 +125,16 @@ func (r *recorder) AbortTransfer() {
 	controller, expired := http.NewResponseController(r.ResponseWriter), time.Unix(1, 0)
 	r.isReadAborted.Store(true)
 	_ = controller.SetReadDeadline(expired)
-	if r.isWriting.Load() {
-		r.isWriteAborted.Store(true)
-		_ = controller.SetWriteDeadline(expired)
+	if !r.isWriting.Load() || r.isWriteAborted.Swap(true) {
+		return
+	}
+	_ = controller.SetWriteDeadline(expired)
+	if connection := access.GetConnection(r.request.Context()); connection != nil && r.request.ProtoMajor == 2 {
+		time.AfterFunc(resetTimeout, func() {
+			if r.isWriting.Load() {
+				connection.Abort()
+			}
+		})
 	}
 }
 

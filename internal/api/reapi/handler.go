@@ -114,6 +114,8 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if current.err == nil {
 		current.body = newMeteredBody(w, r, selected.isClientStream)
 		request.Body = current.body
+	} else {
+		_ = r.Body.Close() // The window would fill before the status is sent.
 	}
 	isTransfer := selected.isTransfer && (current.err == nil || errors.Is(current.err, core.ErrOverloaded))
 	if isTransfer {

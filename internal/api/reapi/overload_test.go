@@ -8,6 +8,8 @@ import (
 	"google.golang.org/genproto/googleapis/bytestream"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/wutong-build/dedupvol/internal/api"
 )
 
 // The uploads send no data, and reserve more memory than the node has for running and for waiting requests.
@@ -41,5 +43,23 @@ func TestRefusedUploadsGetTheirStatusWhenOthersEnd(t *testing.T) {
 	}
 	require.Positive(t, counts[codes.OK])
 	require.Equal(t, len(streams), counts[codes.OK]+counts[codes.Unavailable], counts)
+	h.waitUntilIdle()
+}
+
+// A client can fill its window faster than a busy node reads, whatever size it has declared.
+func TestUnfinishedUploadReservesItsWindow(t *testing.T) {
+	h := startHarness(t)
+	c, data := h.newClient(0, readWrite), generateContent("window", 100<<10)
+	messages := splitUpload(c.FormatUpload(computeDigest(data), false), data)
+	stream := c.startUpload(messages[0])
+	h.WaitUntil(func() error {
+		if size := h.sumMetric("reserved_bytes"); size < api.HTTP2WindowSize {
+			return fmt.Errorf("the upload has reserved %v bytes", size)
+		}
+		return nil
+	})
+	require.NoError(t, stream.Send(messages[1]))
+	_, err := stream.CloseAndRecv()
+	require.NoError(t, err)
 	h.waitUntilIdle()
 }

@@ -103,14 +103,13 @@ func (c *call) saveSmallBlob(ctx context.Context, blob resource, input *chunkRea
 
 // saveLargeBlob does not read input if the blob is there, possibly after it has waited for another upload.
 func (c *call) saveLargeBlob(ctx context.Context, blob resource, input *chunkReader) error {
-	window := admission.NewReservation(ctx)
-	if err := window.Grow(ctx, api.HTTP2WindowSize); err != nil {
+	if err := c.body.reserveWindow(); err != nil {
 		return err
 	}
-	admission.SetUnreadBytes(ctx, 0)
 	request := volume.PutRequest{Target: newTarget(blob.getPath()), Fingerprint: blob.fingerprint, Body: input, Size: blob.size}
 	if blob.isCompressed {
-		content := compression.NewStreamReader(input, func(byteCount int64) error { return window.Grow(ctx, byteCount) })
+		memory := admission.NewReservation(ctx)
+		content := compression.NewStreamReader(input, func(byteCount int64) error { return memory.Grow(ctx, byteCount) })
 		defer content.Close()
 		request.Body = content
 	}

@@ -43,9 +43,9 @@ func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]
 }
 
 // NewClient returns a client of the node at url. token may be empty.
-func NewClient(url, token, instance string) (*Client, error) {
-	connection, err := grpc.NewClient("passthrough:"+strings.TrimPrefix(url, "http://"), grpc.WithNoProxy(),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithPerRPCCredentials(bearerToken(token)))
+func NewClient(url, token, instance string, options ...grpc.DialOption) (*Client, error) {
+	connection, err := grpc.NewClient("passthrough:"+strings.TrimPrefix(url, "http://"), append(options, grpc.WithNoProxy(),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithPerRPCCredentials(bearerToken(token)))...)
 	return &Client{
 		ClientConn: connection, Instance: instance,
 		CapabilitiesClient: remote.NewCapabilitiesClient(connection), ActionCacheClient: remote.NewActionCacheClient(connection),
