@@ -71,4 +71,4 @@ block cache was not measured.
   Bazel's 16 jobs, that would explain about half of the gap. Clients verify the digest too, but a node that sent unverified blocks could not switch to another replica.
 - Small calls cost more. With blobs of 4 kB in one run, 48 clients read 7,000 a second against 17,400, and wrote 2,400 against 3,200. One client took 1.8 against 0.5 ms
   to read, and 6.0 against 2.8 ms to write. `net/http` and grpc-go's handler transport are about a third of a read's CPU time.
-- A burst of uploads raised a node's peak memory to 1.2 GB.
+- A burst of uploads raised a node's peak memory to 1.2 GB. [A later review](bugs/http2-streams-outside-admission.md) found four gaps in admission.
