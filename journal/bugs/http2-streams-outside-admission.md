@@ -33,7 +33,7 @@ once a second. A cell has the node's peak RSS in MiB, and that token's slowest r
 | The same from four tokens | 820; 5.7 | 851; 2.4 * | | 863; 7.1 |
 | 150,000 GETs without a token, on 600 connections | 2,651; 5.7 | **2,947**; 4.7 * | | 372; 0.1 |
 
-A star marks a run before the fourth fix. The 77 s fell into the machine's highest load, and were not repeated. In one of the 7 bursts, one round of the
+A star marks a run before the fourth fix. The 77 s overlap a minute in which the whole machine was out of memory, so they say nothing about the node. In one of the 7 bursts, one round of the
 other token failed, and its error was not recorded.
 
 The gRPC commit did not visibly change the cost of HTTP/1. For `dedupvol bench --count 10000 --server-pids ... small-new read` on four nodes, the servers' CPU time
