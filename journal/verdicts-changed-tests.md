@@ -51,7 +51,7 @@ A model that had written none of these changes read them, up to the commit "Let 
 
 ## With offers, sites, eviction and deferred repairs
 
-A model that wrote none of it read these changes, up to the commit "Check reported blobs under faults, and record the check". No test was deleted, and no fault test got other limits, timing or seeds.
+A model that wrote none of it read these changes, up to the commit "Explain an outlier among the measurements of HTTP/2 streams". No test was deleted, and none in `test/faults` got other limits, timing or seeds.
 
 | What changed | Verdict | Evidence |
 |---|---|---|
@@ -75,10 +75,11 @@ A model that wrote none of it read these changes, up to the commit "Check report
 | The limits of a tree's reads and requests | Intended, as strict | Each test exceeds the new limit by the same margin. |
 | Every fifth save of a tree in the fault tests has no base | Intended | It adds the path of a restore, and answers no failure. The other saves keep their bases. |
 | The survivor of `TestCheckIgnoresTheCachedEntriesOfAnAbandonedRange` | As strict | It is the same node wherever the old choice did not panic. |
+| `TestSaveWaitsForAReplicaInASecondSite` delays each fsync by 3 s instead of 4, after it failed | The test was wrong. **It did not check its subject, restored** | Three fsyncs of 4 s exceed the seal's timeout, and 3 s still outlast all hedges. With either delay it passed without `RequiresTwoSites`, since no hedge reached the own site. With [the layout `abcaaa`](bugs/slow-fsync-test.md), it fails 5 of 5 runs without that. |
 
 | New protocol | Mutations in the simulation | Without one |
 |---|---|---|
-| Offers, notices | Two each | The early removal of a notice is a mutation of the model, and fails `TestLateCommitListsThreeReplicasAndItsNoticeIsRemoved`. |
+| Offers, notices | Two each. Seed 3 catches those of notices. `offer-links-one-replica` now needs seed 324, and fails the new `TestOfferDoesNotRelyOnOneIntactReplica` in 6 of 10 runs. | The early removal of a notice is a mutation of the model, and fails `TestLateCommitListsThreeReplicasAndItsNoticeIsRemoved`. |
 | Deferred repair | Three | Batched repairs of small replicas |
 | Sites | Four | Partial sums, whose result must match the cell's checksum, and the detached `Commit`, which a lost `Commit` already resembles |
 | Eviction, kept files | Nine, each caught within 43 seeds once `eviction.patch` applies | One limit for several rules under a quota. The simulated cache has no quota. |

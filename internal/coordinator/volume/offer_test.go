@@ -152,6 +152,20 @@ func TestOfferHealsDamagedReplicas(t *testing.T) {
 	})
 }
 
+func TestOfferDoesNotRelyOnOneIntactReplica(t *testing.T) {
+	runOfferCluster(t, func(c testCluster, calls *saveCalls) {
+		data := generateData(1000)
+		c.putFile(0, "old", data)
+		time.Sleep(5 * time.Second)
+		holders, others := c.splitByReplica(data)
+		c.corruptReplicas(data, holders[1:])
+		calls.offerCount.Store(0)
+		c.putFile(others[len(others)-1], "new", data)
+		require.GreaterOrEqual(c, c.countIntactCopies(data), 2)
+		require.NotZero(c, calls.offerCount.Load())
+	})
+}
+
 func TestSaveContinuesAfterLostOffers(t *testing.T) {
 	for lostCount, maxDuration := range map[int]time.Duration{1: 10 * time.Millisecond, 2: 200 * time.Millisecond, 3: 1100 * time.Millisecond} {
 		t.Run(fmt.Sprint(lostCount), func(t *testing.T) {
