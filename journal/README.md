@@ -82,6 +82,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Deferred repairs and announced maintenance](deferred-repair.md)
 - [Round trips and bytes between sites](site-locality.md)
 - [A site above the zone](sites.md)
+- [Drains and repairs of small replicas](small-repairs.md)
 
 ## Trees
 
@@ -180,6 +181,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Responses on the connection of their message](return-path.md)
 - [Batches that reach every index shard](scattered-batches.md)
 - [Small saves beside large files at full size](small-beside-large.md)
+- [The goals for small files at full size](goals-full-size.md)
 
 ## Testing
 

@@ -294,3 +294,44 @@ The offers save one round trip, and no processor time. The 18 elections were han
 
 The same code, with its later fixes, now runs at full size. Do the offers shorten the tail there? Do the new rules for [slow hosts](slow-hosts.md#noisy-neighbors) and for
 [the watermark](bugs/watermark-rose-in-every-epoch.md) end the elections and `cleanup_failing`? Does the [limit on large transfers](small-beside-large.md) protect small saves, and do 15,000 saves a second pass?
+
+The code is that of the commit "Apply a background request as one entry again", with 6.4 million paths in 1,540 shards. The peak began 50 s after a restart. No read was wrong, and each row is one run.
+
+| Load | New small save, p50 in ms | Limit | Over it | p99 | Round trip, p99 | Over that | CPU for a request, ms | Disk bytes for a new byte | Elections | Failed saves |
+|---|---|---|---|---|---|---|---|---|---|---|
+| The design peak, 60 s | 26 | 11.3 | 2.3 | 430 | 62 | 7.0 | 3.2 | 14 | 131 | 0 |
+| Again | 22 | 10.4 | 2.2 | 272 | 43 | 6.3 | 3.1 | 16 | 86 | 0 |
+| With a zone cut off for about the last 30 of 45 s | 38 | 15.2 | 2.5 | **1,652** | 157 | 10.6 | | | 195 | 0 |
+| 15,000 saves/s, 40 s | 691 | 54 | 13 | 13,200 | 198 | 67 | 2.0 | 10 | 370 | 200 of 600,310 |
+| 230 saves/s of `fleet-artifacts`, 35 s | 77 | 18.5 | 4.1 | 705 | 107 | 6.6 | | 2.0 | 72 | 0 |
+| The design peak on 1,000 nodes of the same VMs, 40 s | 77 | 22 | 3.4 | 1,685 | 134 | 12.6 | 5.3 | 15 | 410 | 0 |
+
+| Steps of the second run, mean ms | All | `offer` | `lookup` | `seal` or `probe` | `link` | `commit`, beside `link` | `resolve` | `open` |
+|---|---|---|---|---|---|---|---|---|
+| New save, typical | 20 | 5 | 1 | 1 | 10 | 11 | | |
+| Its slowest 1% | 522 | 79 | 34 | 39 | 331 | 103 | | |
+| Duplicate with a body, typical | 14 | 2 | 0 | 2 | 10 | | | |
+| Its slowest 1% | 506 | 47 | 11 | 61 | 363 | | | |
+| Read, typical | 9 | | | | | | 7 | 1 |
+| Its slowest 1% | 284 | | | | | | 239 | 41 |
+
+| The machines' time in that run | Nodes | Kernel and tunnel outside them | Generators | Waiting for disks | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| | 23% | 18% | 5% | 4% | 11% | 39% |
+
+**Why the last were last.** Other tenants took 7 to 9% of the median VM's time, and up to 59% of one's. The 20 VMs that lost the most were the slowest peer of 46 and 49% of the requests over 50 ms, and the better half of 30 and 29%. A VM's
+stolen time and its count of such requests have a correlation of 0.7. Two thirds of the slowest saves' time is now in `link`, at the one leader that no hedge can replace.
+
+**The elections remain.** The two runs had 13 and 9 slow verdicts. Of the 135 in all phases, 106 were about the processor, and three of the four VMs with the most had lost 36 to 59% of their time in one of those runs.
+`status` was healthy in every sample without a fault, except for one lagging voter right after the fill. The warnings that we kept, the last 300 of each VM, have no timeout of the watermark.
+
+**The lost zone was worse than in the last run,** which had a p99 of 421 ms. The bare round trip was slower too, and one VM lost 71% of its time. We do not know how much the offers contribute, whose hosts are fixed by the content.
+
+| Other phases | Result |
+|---|---|
+| Fill, with `--split-rows 20000` | 77,000 files/s over 80 s, and 99,000 in the last 20 s of its first minute, at 1.7 ms of CPU a file. A quarter of the cores were idle. The 31,884 unknown outcomes of the last run are gone. |
+| 2,000 agents read one 256 MiB layer at once | Half of the machines had finished after 6.1 s, 90% after 7.4 s, and the last after 14.2 s. |
+| New files from 32 MiB, in `fleet-artifacts` | p50 1.4 s, p99 5.8 s |
+| Replicas on a node | The median was 25, but at least one node had none in every sample. We did not find out which, or why. |
+
+**The next limit is the namespace leader's host for the tail, and wakeups for the cost.** [The goals](goals-full-size.md) lists what was built against each.

@@ -126,4 +126,6 @@ The one verdict on the network was a starved VM too: stolen time does not show i
 of 2, to **7 with 4**, and to 6 with 8. Without that 1 ms, the timers' resolution would hide the slow disks and networks above.
 
 A host that stays 10 ms late now gets its verdict after 10 s instead of 3. `scripts/starved-host.sh` shows that a severe starvation is found no later: after 8.6, 8.5 and 8.1 s, against 12.0, 9.3 and 9.7, in alternating runs on an idle
-32-core VM. Both are slow, because 20 timers then took about 3 s. A sample now ends after one second.
+32-core VM. Both are slow, because 20 timers then took about 3 s. A sample now ends after one second. That gave 7.3, 5.4 and 9.7 s against 13.0, 8.9 and 7.4, so its gain is not established.
+
+On [400 hosts](full-size.md#400-and-1000-hosts-with-offers), these rules left 86 to 131 elections a minute. Some of those VMs were starved for a whole minute.

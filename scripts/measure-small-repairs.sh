@@ -3,7 +3,7 @@
 #
 #   measure-small-repairs.sh DEDUPVOL
 #
-#   NODE_COUNT      default 16. A quarter of them is drained, and then one other is killed.
+#   HOST_COUNT      default 16. A quarter of them is drained, and then one other is killed.
 #   PATH_COUNT      the files, of which over a third differ (default 400,000)
 #   SAVE_RATE       small saves a second beside both (default 0)
 #   MEASURES_IDLE   if set, it also measures the idle nodes before and after the repair
@@ -13,7 +13,7 @@
 #   TMPDIR          holds the cluster
 set -euo pipefail
 
-dedupvol=$(realpath "$1") directory=$(mktemp -d) node_count=${NODE_COUNT:-16} base_port=${BASE_PORT:-11900}
+dedupvol=$(realpath "$1") directory=$(mktemp -d) node_count=${HOST_COUNT:-16} base_port=${BASE_PORT:-11900}
 unset DEDUPVOL_TOKEN_FILE
 trap '"$dedupvol" cluster down --dir "$directory/cluster" >/dev/null && rm -rf "$directory"' EXIT
 
