@@ -91,7 +91,9 @@ func (v *Volume) sendReads(ctx context.Context, paths []core.Path) []error {
 		}
 	}
 	if len(ownPaths) > 0 { // Other readers wait for these records, even if this one disconnects.
-		for index, err := range v.namespace.RecordReads(context.WithoutCancel(ctx), ownPaths) {
+		recordCtx, cancel := v.config.Content.Group.BindContext(context.WithoutCancel(ctx))
+		defer cancel()
+		for index, err := range v.namespace.RecordReads(recordCtx, ownPaths) {
 			v.readRecords.finishRecord(ownPaths[index], ownRecords[index], err)
 		}
 	}
