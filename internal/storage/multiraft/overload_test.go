@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -133,6 +134,7 @@ func TestSaturatedLeaderToleratesALateLogWrite(t *testing.T) {
 			c.syncBlockers.Store(core.NodeID(1), resume)
 			timeout := time.Duration(timeoutTicks) * leader.config.TickInterval
 			require.InDelta(c, timeout, c.measureIncrement(), float64(2*leader.config.TickInterval))
+			synctest.Wait() // The successor can answer before the old leader has processed its messages.
 			require.False(c, leader.ListStatuses()[0].IsLeader)
 		})
 	}
