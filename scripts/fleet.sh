@@ -13,6 +13,7 @@
 # DEDUPVOL_SECRET   the cluster secret
 # DATA_ROOT         a directory on the disk to measure
 # OUTPUT_DIRECTORY  the directory of the results (DATA_ROOT)
+# LEDGER            a file that records the acknowledged requests of all phases, for the workload fleet-verify (none)
 # DEDUPVOL          the binary of the nodes
 # BENCH             the binary of the load generator (DEDUPVOL)
 # BASE_PORT         the port of the round trip probes (12000). Each node takes two of the following ones.
@@ -140,7 +141,7 @@ run_phase() {
   "$bench" bench --retry-timeout 30s --json --keep --heap 128MiB --seed $SRANDOM --content-key fleet \
     --start-time "$start_time" --duration "${seconds}s" --warmup "$((seconds / 5))s" \
     --server-pids "$(join_words "${pids[@]}")" --access-logs "$(join_words "$data"/*.access)" \
-    --floor-directory "$data" --floor-listen "$listen_host:$base_port" \
+    --ledger "${LEDGER:-}" --floor-directory "$data" --floor-listen "$listen_host:$base_port" \
     --floor-peers "$(join_words "${machines[@]/%/:$base_port}")" "${@:4}" "$workload" >"$output/$name.json" || status=$?
   { echo "$earlier_counts" && count_log_messages; } | sum_counts >"$output/$name.log-counts"
   return $status

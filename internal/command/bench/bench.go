@@ -51,6 +51,8 @@ type Parameters struct {
 	Floor     Floor         `json:"-"`
 	// AccessLogs lists the files from which the Steps of the timed phases are read.
 	AccessLogs []string `json:"-"`
+	// LedgerPath, if not empty, names the ledger that a fleet workload appends to, and that fleet-verify reads.
+	LedgerPath string `json:"-"`
 }
 
 // run is the state of one execution of a workload.
@@ -71,6 +73,7 @@ type run struct {
 	// deleted holds a sample of the files whose deletion was acknowledged.
 	deleted fileQueue
 	report  Report
+	ledger  ledger
 }
 
 // Run executes the named workload, then reads back and deletes what it saved. A failed request of

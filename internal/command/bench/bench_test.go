@@ -41,6 +41,9 @@ func TestWorkloads(t *testing.T) {
 	store := NewNativeStore(remote, config, "bench")
 	for _, workload := range Workloads {
 		parameters := Parameters{Clients: 4, Count: 20, Size: 1000, Rate: 20, Duration: 200 * time.Millisecond}
+		if workload.Name == verifyWorkloadName {
+			continue // It has its own test.
+		}
 		if workload.Name == "storm" {
 			parameters.Size = 2 << 20
 		}

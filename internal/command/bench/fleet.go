@@ -52,6 +52,16 @@ func newFleetDefaults(rate float64, count int, size int64) Parameters {
 	}
 }
 
+// withFleetPaths calls execute with the prefix that all generators share, and with the ledger open.
+func (r *run) withFleetPaths(execute func() error) error {
+	r.prefix = fleetPrefix
+	closeLedger, err := r.openLedger()
+	if err != nil {
+		return err
+	}
+	return errors.Join(execute(), closeLedger())
+}
+
 // drawZipf returns a rank from 1 to count, with an exponent of 1.
 func (r *run) drawZipf(count int) int { return int(math.Pow(float64(count+1), r.random.Float64())) }
 
@@ -112,8 +122,7 @@ func (m fleetMix) runLifecycles(ctx context.Context, r *run) (err error) {
 	if l.native, err = r.getNativeStore(); err != nil {
 		return err
 	}
-	r.prefix = fleetPrefix
-	err = r.runOpenLoop(ctx, l.scheduleOperations())
+	err = r.withFleetPaths(func() error { return r.runOpenLoop(ctx, l.scheduleOperations()) })
 	for _, live := range l.live {
 		if !r.KeepsFiles && live.isStored.Load() {
 			r.stored.pushFile(live.file)
@@ -159,6 +168,7 @@ func (l *fleetLoad) startLifecycle(offset time.Duration) operation {
 		result, err := l.native.putWithOptions(ctx, r.formatPath(f), r.generator.openContent(f), nil)
 		if err == nil {
 			isDuplicate = result.Deduplicated
+			r.recordState(savedState, f)
 			c.isStored.Store(true)
 		}
 		return err
@@ -183,7 +193,7 @@ func (l *fleetLoad) advanceLifecycle() (o operation, isDue bool) {
 		l.scheduleStep(c)
 	case !c.isStored.Load():
 	case c.remainingReads == 0:
-		return l.newStep(c, "delete", removeFile), true
+		return l.newStep(c, "delete", removeRecordedFile), true
 	default:
 		c.remainingReads--
 		o, isDue = l.newStep(c, "read"+getSizeSuffix(c.size), readFile), true
@@ -226,9 +236,12 @@ func (m fleetMix) drawJob(r *run, length, poolSize int) []file {
 	return files
 }
 
+func (r *run) withFleetJobs(ctx context.Context, execute func(*jobLoad) error) error {
+	return r.withFleetPaths(func() error { return r.withJobs(ctx, !r.KeepsFiles, execute) })
+}
+
 func runFleetJobs(ctx context.Context, r *run) error {
-	r.prefix = fleetPrefix
-	return r.withJobs(ctx, !r.KeepsFiles, func(load *jobLoad) error {
+	return r.withFleetJobs(ctx, func(load *jobLoad) error {
 		return r.runOpenLoop(ctx, load.scheduleJobs(func(length int) []file {
 			return fleetSmallMix.drawJob(r, length, r.Count)
 		}))
@@ -237,9 +250,8 @@ func runFleetJobs(ctx context.Context, r *run) error {
 
 // runFleetFill ends after r.Count files, or after r.Duration.
 func runFleetFill(ctx context.Context, r *run) error {
-	r.prefix = fleetPrefix
 	mix := fleetMix{medianSize: float64(r.Size), duplicateFraction: duplicateFraction}
-	return r.withJobs(ctx, !r.KeepsFiles, func(load *jobLoad) error {
+	return r.withFleetJobs(ctx, func(load *jobLoad) error {
 		return r.runClosedLoop(ctx, r.Clients, func(yield func(operation) bool) {
 			deadline := time.Now().Add(r.Duration)
 			for count := 0; count < r.Count && time.Now().Before(deadline); count += fleetFillLength {

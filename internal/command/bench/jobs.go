@@ -128,6 +128,9 @@ func (l *jobLoad) applySaves(ctx context.Context, batch *client.Batch, files []f
 	}) {
 		return fmt.Errorf("%w: the paths or sizes of %d results differ from those sent", ErrWrongAnswer, len(results))
 	}
+	if err == nil {
+		l.recordState(savedState, files...)
+	}
 	return err
 }
 

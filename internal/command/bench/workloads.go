@@ -146,6 +146,7 @@ var Workloads = []Workload{
 		"fleet-fill", "100,000 files of 64 bytes in the projects of fleet, in batches of 200 (native only)",
 		newFleetDefaults(0, 100_000, minFleetFileSize), runFleetFill,
 	},
+	{verifyWorkloadName, "checks every path in the --ledger of earlier fleet workloads", Parameters{Clients: 32}, runFleetVerify},
 }
 
 // saveNewFiles saves count new files, untimed.

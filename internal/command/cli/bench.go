@@ -80,6 +80,9 @@ func newBenchCommand() *cli.Command {
 			&cli.StringSliceFlag{Name: "floor-peers", Usage: "time bare round trips to these `ADDRESSES`"},
 			&cli.StringFlag{Name: "floor-directory", Usage: "time bare fsyncs in `DIR`", TakesFile: true},
 			&cli.StringSliceFlag{Name: "access-logs", Usage: "report the steps of the requests in the nodes' `FILES`"},
+			&cli.StringFlag{
+				Name: "ledger", Usage: "append the saves and deletes of a fleet workload to `FILE`, for fleet-verify", TakesFile: true,
+			},
 			&cli.BoolFlag{Name: "merge", Usage: "run nothing, and merge the files of --json reports in the arguments"},
 			newJSONFlag(),
 		},
@@ -120,7 +123,7 @@ func runBench(ctx context.Context, command *cli.Command) error {
 		ServerPIDs:   command.IntSlice("server-pids"),
 		ProjectCount: command.Int("projects"), ContentKey: command.String("content-key"),
 		StartTime: command.Int64("start-time"), Warmup: command.Duration("warmup"),
-		AccessLogs: command.StringSlice("access-logs"),
+		AccessLogs: command.StringSlice("access-logs"), LedgerPath: command.String("ledger"),
 		Floor: bench.Floor{
 			ListenAddress: command.String("floor-listen"), Peers: command.StringSlice("floor-peers"),
 			Directory: command.String("floor-directory"),
