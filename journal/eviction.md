@@ -37,6 +37,20 @@ nodes in one process on 3 cores of a busy machine and disks in memory, evicted e
 round. It read 15.3 links for each eviction, with the two checks of each. `TestWorkOfAnEvictionFollowsTheEvictedFiles` bounds the same count in a
 steady state, and requires that a prefix within its size reads none.
 
+### Kept files at the head
+
+A query checked the first 4,096 files of a queue. If all were kept, it found nothing to evict, for up to 4 hours.
+
+| Option | Cost |
+|---|---|
+| Check further files | Point reads of all kept files, twice in each round |
+| Keep the key, size and time of each kept file | About 100 MB for a full shard, and their checks all the same, since builds keep reporting them |
+| Leave only files that are kept for long out of the queue | In a steady state, over 4,096 of a million files expire within any useful period, and block it again. |
+| **Only the bytes of kept files, and a new reading when those are stale** | Chosen. At most 4,000 links a second in sequence, and only while kept files are among the oldest of a prefix above its limit |
+
+A stale group overstates the bytes before each later file, which spares files. Under a quota it can change the order, and never the total.
+A second obstacle was the histogram: a point that joined kept files with a later one had the rank of the first, so no cutoff ever reached the later one. Such a point is now split.
+
 ## Comparing shards
 
 One node that asks all shards does work that grows with the prefix, and all leaders asking each other square that. A tree of calls needs a

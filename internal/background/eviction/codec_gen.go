@@ -39,8 +39,8 @@ func (z phase) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *relayRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Phase))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
 	for za0001 := range z.Ranges {
@@ -62,6 +62,7 @@ func (z *relayRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "PolicyVersion")
 		return
 	}
+	o = msgp.AppendBool(o, z.RanksKeptLast)
 	return
 }
 
@@ -143,6 +144,14 @@ func (z *relayRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RanksKeptLast, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RanksKeptLast")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -161,7 +170,7 @@ func (z *relayRequest) Msgsize() (s int) {
 	for za0001 := range z.Ranges {
 		s += z.Ranges[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size + z.Now.Msgsize() + z.PolicyVersion.Msgsize()
+	s += msgp.Int64Size + msgp.Int64Size + z.Now.Msgsize() + z.PolicyVersion.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -125,15 +125,15 @@ func (t *task) enforceLimit(
 	if excessBytes <= 0 {
 		return evicted, excessBytes, measureErr
 	}
-	request := relayRequest{Phase: rankPhase, Ranges: enforced.ranges, ExcessBytes: excessBytes}
-	if enforced.quota != nil { // It refuses saves, so later files must go in place of the kept ones.
-		var err error
-		if request.Now, err = t.leader.ReadQuorumTime(ctx); err != nil {
-			return evicted, excessBytes, err
-		}
+	now, err := t.leader.ReadQuorumTime(ctx)
+	if err != nil || now == 0 {
+		return evicted, excessBytes, err
 	}
-	ranked, rankErr := t.runPhase(ctx, request)
-	evicted, err := t.evictFiles(ctx, enforced.ranges, ranked.Histogram.FindCutoff(targetBytes), version)
+	// A quota refuses saves, so later files must go in place of the kept ones.
+	ranked, rankErr := t.runPhase(ctx, relayRequest{
+		Phase: rankPhase, Ranges: enforced.ranges, ExcessBytes: excessBytes, Now: now, RanksKeptLast: enforced.quota != nil,
+	})
+	evicted, err = t.evictFiles(ctx, enforced.ranges, ranked.Histogram.FindCutoff(targetBytes), version)
 	return evicted, excessBytes, cmp.Or(err, rankErr)
 }
 

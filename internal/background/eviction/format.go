@@ -28,12 +28,13 @@ const (
 type relayRequest struct {
 	Phase  phase
 	Ranges []shard.KeyRange
-	// ExcessBytes belongs to rankPhase, and the remaining fields to evictPhase. The rankPhase of a quota also has Now.
+	// ExcessBytes and RanksKeptLast belong to rankPhase, Cutoff and PolicyVersion to evictPhase, and Now to both.
 	ExcessBytes int64
 	Cutoff      namespace.UseRank
 	Now         core.Timestamp
 	// PolicyVersion is that of the rule. A node that knows a later one deletes nothing.
 	PolicyVersion core.PolicyVersion
+	RanksKeptLast bool
 }
 
 // relayResponse covers the shards that have answered.

@@ -11,8 +11,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/service/control"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
 // blockingFileCount exceeds the files at the head of a queue that one query checks.
@@ -99,17 +99,50 @@ func TestCacheWhoseOldestFilesAreKeptDelaysNoOtherUnderItsQuota(t *testing.T) {
 }
 
 func TestFilesBehindManyKeptOnesAreEvicted(t *testing.T) {
-	var remainingCount int
 	runWithCluster(t, 0, func(f fixture) {
 		f.saveKeptBatch(generatePaths("t/kept/", blockingFileCount))
 		f.saveInOrder("t/later/1", "t/later/2")
-		f.setSizeRules(10, "t/")
+		require.Len(f, f.applyRule(core.Policy{Prefix: "t/", MaxBytes: 10}), blockingFileCount+1)
+		require.Equal(f, []core.Path{"t/later/2"}, f.listPaths("t/later/"))
+
+		f.saveInOrder("t/later/3")
 		time.Sleep(settleTime)
-		remainingCount = len(f.listPaths("t/later/"))
+		require.Equal(f, []core.Path{"t/later/3"}, f.listPaths("t/later/"))
 	})
-	var violation error
-	if remainingCount != 1 {
-		violation = fmt.Errorf("%d files of 10 bytes remain under a size of 10", remainingCount)
-	}
-	knownbug.Expect(t, violation)
+}
+
+func TestFilesBehindManyKeptOnesMakeRoomUnderAQuota(t *testing.T) {
+	runWithCluster(t, 0, func(f fixture) {
+		f.saveKeptBatch(generatePaths("t/kept/", blockingFileCount))
+		later := generatePaths("t/later/", 32)
+		f.saveInOrder(later...)
+		f.setPolicy(control.QuotaPart, core.Policy{Prefix: "t/", QuotaBytes: 5000})
+		f.applyRule(core.Policy{Prefix: "t/", MaxBytes: 1 << 20})
+		require.ElementsMatch(f, later[2:], f.listPaths("t/later/"))
+	})
+}
+
+// With this many links, the kept files of a queue stay fresh for longer than the interval of the rounds.
+func TestKeptFilesAreNotReadInEachRoundAndCountNoMoreOnceDeleted(t *testing.T) {
+	runWithCluster(t, 0, func(f fixture) {
+		const keptCount, roundCount = 24_000, 12
+		kept := generatePaths("kept/", keptCount)
+		for batch := range slices.Chunk(kept, 1000) {
+			f.saveKeptBatch(batch)
+		}
+		f.saveInOrder("later/1", "later/2", "later/3")
+		f.setSizeRules(20, "")
+		time.Sleep(settleTime)
+		initialCount := readCounter(f, counters.EvictionRows)
+		time.Sleep(roundCount * 5 * time.Second)
+		require.Less(f, readCounter(f, counters.EvictionRows)-initialCount, roundCount*keptCount*2/3)
+
+		for _, err := range f.Volume.DeleteAll(f.Context(), batching.Map(kept[:1000], func(path core.Path) volume.DeleteRequest {
+			return volume.DeleteRequest{Path: path}
+		})) {
+			require.NoError(f, err)
+		}
+		time.Sleep(settleTime)
+		require.Equal(f, []core.Path{"later/2", "later/3"}, f.listPaths("later/"))
+	})
 }

@@ -87,7 +87,7 @@ func (e *Evictor) serveShards(ctx context.Context, request *relayRequest) (respo
 	case pollPhase, measurePhase:
 		response.Bytes, err = e.namespace.MeasureRanges(queryCtx, request.Ranges, request.Phase == pollPhase)
 	case rankPhase:
-		response.Histogram, err = e.namespace.ReadUseHistogram(queryCtx, request.Ranges, request.ExcessBytes, request.Now)
+		response.Histogram, err = e.namespace.ReadUseHistogram(queryCtx, request.Ranges, request.ExcessBytes, request.Now, request.RanksKeptLast)
 	case evictPhase:
 		var unused [][]namespace.UnusedFile
 		unused, err = e.namespace.ListUnused(queryCtx, request.Ranges, request.Cutoff, request.Now)

@@ -27,10 +27,11 @@ var (
 // unusedRequest covers the keys from the operation's up to End.
 type unusedRequest struct {
 	End shard.Key
-	// ExcessBytes belongs to histogramQuery, Cutoff to unusedQuery, and Now to both.
-	ExcessBytes int64
-	Cutoff      UseRank
-	Now         core.Timestamp
+	// ExcessBytes and RanksKeptLast belong to histogramQuery, Cutoff to unusedQuery, and Now to both.
+	ExcessBytes   int64
+	Cutoff        UseRank
+	Now           core.Timestamp
+	RanksKeptLast bool
 }
 
 type unusedResponse struct {
@@ -107,11 +108,13 @@ func (c Client) MeasureRanges(ctx context.Context, ranges []shard.KeyRange, isSt
 }
 
 // ReadUseHistogram describes the files in ranges. It resolves at most the least recently used excessBytes of each shard.
-// Unless now is zero, those among them that are kept at that time, or wait behind kept ones, get UnevictableRank.
+// With ranksKeptLast, those among them that are kept at the time now get UnevictableRank.
 func (c Client) ReadUseHistogram(
-	ctx context.Context, ranges []shard.KeyRange, excessBytes int64, now core.Timestamp,
+	ctx context.Context, ranges []shard.KeyRange, excessBytes int64, now core.Timestamp, ranksKeptLast bool,
 ) (histogram UseHistogram, _ error) {
-	responses, err := c.queryUnused(ctx, histogramQuery, ranges, unusedRequest{ExcessBytes: excessBytes, Now: now})
+	responses, err := c.queryUnused(ctx, histogramQuery, ranges, unusedRequest{
+		ExcessBytes: excessBytes, Now: now, RanksKeptLast: ranksKeptLast,
+	})
 	for _, response := range responses {
 		histogram = append(histogram, response.Histogram...)
 	}

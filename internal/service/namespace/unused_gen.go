@@ -92,8 +92,8 @@ func (z *UnusedFile) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *unusedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "End")
@@ -110,6 +110,7 @@ func (z *unusedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Now")
 		return
 	}
+	o = msgp.AppendBool(o, z.RanksKeptLast)
 	return
 }
 
@@ -154,6 +155,14 @@ func (z *unusedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RanksKeptLast, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RanksKeptLast")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -168,7 +177,7 @@ func (z *unusedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *unusedRequest) Msgsize() (s int) {
-	s = 1 + z.End.Msgsize() + msgp.Int64Size + z.Cutoff.Msgsize() + z.Now.Msgsize()
+	s = 1 + z.End.Msgsize() + msgp.Int64Size + z.Cutoff.Msgsize() + z.Now.Msgsize() + msgp.BoolSize
 	return
 }
 

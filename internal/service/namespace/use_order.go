@@ -35,6 +35,8 @@ func computeLowestRank(lastUse core.Timestamp) UseRank {
 type UsePoint struct {
 	Rank  UseRank
 	Bytes int64
+	// IsKept means that a cutoff at Rank would evict none of the files.
+	IsKept bool
 }
 
 // UseHistogram divides the logical bytes of a set of files by rank. It may date bytes too early, and too late only
@@ -53,8 +55,29 @@ func (h UseHistogram) sortPoints() {
 	slices.SortFunc(h, func(a, b UsePoint) int { return cmp.Compare(a.Rank, b.Rank) })
 }
 
-// Compact sorts h in place, and joins neighbors until at most maxPointCount + 1 are left. One point takes all that
-// follow the first excessBytes.
+// limitBytes sorts h, and removes the bytes beyond maxBytes from its last points.
+func (h UseHistogram) limitBytes(maxBytes int64) {
+	h.sortPoints()
+	for index := range h {
+		h[index].Bytes = min(h[index].Bytes, maxBytes)
+		maxBytes -= h[index].Bytes
+	}
+}
+
+// appendJoined appends the sum of the sorted group to h. If that starts with kept files, the first other one starts a
+// second point, because no cutoff could otherwise reach it.
+func (h UseHistogram) appendJoined(group UseHistogram) UseHistogram {
+	keptLength := max(0, slices.IndexFunc(group, func(point UsePoint) bool { return !point.IsKept }))
+	for _, part := range []UseHistogram{group[:keptLength], group[keptLength:]} {
+		if len(part) > 0 {
+			h = append(h, UsePoint{Rank: part[0].Rank, Bytes: part.SumBytes(), IsKept: part[0].IsKept})
+		}
+	}
+	return h
+}
+
+// Compact sorts h in place, and joins neighbors in at most maxPointCount + 1 groups, each of which leaves one point or
+// two. One group takes all that follow the first excessBytes.
 func (h UseHistogram) Compact(excessBytes int64, maxPointCount int) UseHistogram {
 	h.sortPoints()
 	headLength := 0
@@ -63,12 +86,9 @@ func (h UseHistogram) Compact(excessBytes int64, maxPointCount int) UseHistogram
 	}
 	compacted := h[:0]
 	for group := range slices.Chunk(h[:headLength], max(1, (headLength+maxPointCount-1)/maxPointCount)) {
-		compacted = append(compacted, UsePoint{Rank: group[0].Rank, Bytes: group.SumBytes()})
+		compacted = compacted.appendJoined(group)
 	}
-	if tail := h[headLength:]; len(tail) > 0 {
-		compacted = append(compacted, UsePoint{Rank: tail[0].Rank, Bytes: tail.SumBytes()})
-	}
-	return compacted
+	return compacted.appendJoined(h[headLength:])
 }
 
 // FindCutoff returns the highest rank of a point from which on the files exceed maxBytes, or zero. It sorts h.

@@ -11,10 +11,11 @@ func (z UseHistogram) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
 	for za0001 := range z {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendInt64(o, int64(z[za0001].Rank))
 		o = msgp.AppendInt64(o, z[za0001].Bytes)
+		o = msgp.AppendBool(o, z[za0001].IsKept)
 	}
 	return
 }
@@ -60,6 +61,14 @@ func (z *UseHistogram) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0003--; zb0003 == 0 {
 				break
 			}
+			(*z)[zb0001].IsKept, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001, "IsKept")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
 			for ; zb0003 > 0; zb0003-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -75,17 +84,18 @@ func (z *UseHistogram) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z UseHistogram) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (len(z) * (12 + msgp.Int64Size + msgp.Int64Size))
+	s = msgp.ArrayHeaderSize + (len(z) * (19 + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z UsePoint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, int64(z.Rank))
 	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendBool(o, z.IsKept)
 	return
 }
 
@@ -118,6 +128,14 @@ func (z *UsePoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsKept, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsKept")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -132,7 +150,7 @@ func (z *UsePoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z UsePoint) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
