@@ -8,6 +8,7 @@
 # arguments of `dedupvol bench`, or "registry BYTES COUNT [CLIENTS]", which pushes new layers as Docker does. Each prints MB/s,
 # and for the servers the CPU time and the disk writes. Those omit conversions that start after the saves.
 # "multipart BYTES COUNT [CLIENTS]" uploads through S3 as `aws s3 cp` does, in parts of 8 MiB, ten at a time.
+# "chunked BYTES COUNT [CLIENTS]" pushes layers to the registry in chunks of 8 MiB. "end" is the mean time of an upload's last request.
 # "cold-hash BYTES" evicts a file from the page cache, and prints the time of a save by its hash and the bytes that the nodes read.
 # "window BYTES COUNT BENCH_ARGUMENT..." saves files beside that load, and prints how long each had only two replicas.
 # "compressible DIRECTORY CASE" cuts the content of CASE from the files under DIRECTORY.
@@ -71,13 +72,17 @@ run_bench() {
       ", \(.server_cpu_seconds * 1000 / $megabytes | round_number) ms/MB, \(.write_bytes / 1e6 / $megabytes | round_number) written") // "")'
 }
 
-# push_layer URL FILE
+# push_layer URL FILE sends the pieces FILE.* if they exist.
 push_layer() {
-  local options=(--silent --show-error --fail --noproxy '*' --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" --output /dev/null) location
+  local options=(--silent --show-error --fail --noproxy '*' --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" --output /dev/null) location chunk
+  local chunks=("$2".*)
+  [[ -f ${chunks[0]} ]] || chunks=("$2")
   location=$(curl "${options[@]}" --request POST --write-out '%header{location}' "$1/v2/bench/blobs/uploads/")
-  location=$(curl "${options[@]}" --request PATCH --header 'Transfer-Encoding: chunked' --header Expect: --upload-file "$2" \
-    --write-out '%header{location}' "$1$location")
-  curl "${options[@]}" --request PUT --url-query "digest=sha256:${2##*/}" "$1$location"
+  for chunk in "${chunks[@]}"; do
+    location=$(curl "${options[@]}" --request PATCH --header 'Transfer-Encoding: chunked' --header Expect: --upload-file "$chunk" \
+      --write-out '%header{location}' "$1$location")
+  done
+  curl "${options[@]}" --request PUT --url-query "digest=sha256:${2##*/}" --write-out '%{time_total}\n' "$1$location"
 }
 
 # upload_parts URL FILE
@@ -90,7 +95,7 @@ upload_parts() {
   parts=$(curl "${options[@]}" --no-progress-meter --parallel --parallel-immediate --parallel-max 10 --write-out '%{urlnum} %header{etag}\n' \
     "${transfers[@]}" | sort -n | awk '{printf "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", $1 + 1, $2}')
   curl "${options[@]}" --header 'Content-Type: application/xml' --data "<CompleteMultipartUpload>$parts</CompleteMultipartUpload>" \
-    "$url?uploadId=$upload_id" | grep --quiet '<CompleteMultipartUploadResult'
+    --write-out '\n%{time_total}\n' "$url?uploadId=$upload_id" | grep --after-context 9 '<CompleteMultipartUploadResult' | tail -n 1
 }
 
 # Prints the CPU ticks and the written bytes of the servers.
@@ -112,19 +117,21 @@ write_new_file() {
 }
 
 # time_uploads FUNCTION BYTES COUNT [CLIENTS] calls FUNCTION with a URL and a new file, whose name is its SHA-256.
+# FUNCTION prints the seconds of its last request. With piece_size, the file is also split.
 time_uploads() {
-  local files index=0 file before start
+  local files index=0 file before start last_seconds
   files=$(mktemp -d "$directory/files.XXXXXX")
   export -f write_new_file push_layer upload_parts
   seq "$3" | xargs -P 16 -I {} bash -ec 'write_new_file "$@"' write "$files/{}" "$2" "${corpus:-}"
   local paths=("$files"/*)
-  if [[ $1 == upload_parts ]]; then printf '%s\n' "${paths[@]}" | xargs -P 16 -I {} split --bytes 8M --suffix-length 4 {} {}.; fi
+  [[ -z ${piece_size:-} ]] || printf '%s\n' "${paths[@]}" | xargs -P 16 -I {} split --bytes "$piece_size" --suffix-length 4 {} {}.
   sync -f "$files"
   before=$(read_costs) start=$EPOCHREALTIME
-  for file in "${paths[@]}"; do echo "${urls[index++ % ${#urls[@]}]} $file"; done |
-    xargs -P "${4:-8}" -L 1 bash -o pipefail -ec '"$@"' upload "$1"
-  echo "$before $(read_costs) $start $EPOCHREALTIME" | awk -v megabytes=$(($2 * $3 / 1000000)) \
-    '{printf "%d MB/s, %.2f ms/MB, %.2f written\n", megabytes / ($6 - $5), ($3 - $1) * 10 / megabytes, ($4 - $2) / 1e6 / megabytes}'
+  last_seconds=$(for file in "${paths[@]}"; do echo "${urls[index++ % ${#urls[@]}]} $file"; done |
+    xargs -P "${4:-8}" -L 1 bash -o pipefail -ec '"$@"' upload "$1" | awk '{sum += $1} END {print sum / NR}')
+  echo "$before $(read_costs) $start $EPOCHREALTIME $last_seconds" | awk -v megabytes=$(($2 * $3 / 1000000)) '{
+    printf "%d MB/s, %.2f ms/MB, %.2f written, end %.2f s\n",
+      megabytes / ($6 - $5), ($3 - $1) * 10 / megabytes, ($4 - $2) / 1e6 / megabytes, $7}'
   rm -r "$files"
 }
 
@@ -183,7 +190,8 @@ profile_case() {
 run_case() {
   case $1 in
   registry) time_uploads push_layer "${@:2}" ;;
-  multipart) time_uploads upload_parts "${@:2}" ;;
+  chunked) piece_size=8M time_uploads push_layer "${@:2}" ;;
+  multipart) piece_size=8M time_uploads upload_parts "${@:2}" ;;
   cold-hash) time_cold_saves "$2" ;;
   window) measure_window "${@:2}" ;;
   compressible) corpus=$2 run_case "${@:3}" ;;
