@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"io"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -50,10 +49,8 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 	if result, err := v.linkAlias(ctx, target, aliasPath, size); !errors.Is(err, core.ErrContentMissing) {
 		return result, err
 	}
-	body := &partsReader{parts: parts, open: func(part core.File) (io.ReadCloser, error) {
-		return v.openContent(ctx, part.Fingerprint, Range{Length: part.Size})
-	}}
-	defer body.closePart()
+	body := v.openParts(ctx, parts)
+	defer body.close()
 	request := PutRequest{Target: target, Body: body, Size: size}
 	hasher := request.AttachMD5Hasher(ctx)
 	defer hasher.Release()
@@ -82,37 +79,4 @@ func (v *Volume) linkAlias(ctx context.Context, target Target, aliasPath core.Pa
 		return v.Link(ctx, NewRelink(target, earlier))
 	}
 	return v.Link(ctx, LinkRequest{Target: target, Fingerprint: fingerprint, Size: size, CanUpload: true})
-}
-
-// partsReader reads parts in order, with one open at a time.
-type partsReader struct {
-	parts   []core.File
-	open    func(core.File) (io.ReadCloser, error)
-	current io.ReadCloser
-}
-
-func (p *partsReader) Read(buffer []byte) (count int, err error) {
-	for count == 0 && err == nil && len(buffer) > 0 {
-		if p.current == nil {
-			if len(p.parts) == 0 {
-				return 0, io.EOF
-			}
-			if p.current, err = p.open(p.parts[0]); err != nil {
-				return 0, err
-			}
-			p.parts = p.parts[1:]
-		}
-		if count, err = p.current.Read(buffer); errors.Is(err, io.EOF) {
-			p.closePart()
-			err = nil
-		}
-	}
-	return count, err
-}
-
-func (p *partsReader) closePart() {
-	if p.current != nil {
-		_ = p.current.Close() // every byte read was verified
-		p.current = nil
-	}
 }
