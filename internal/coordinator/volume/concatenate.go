@@ -51,7 +51,7 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 	}
 	body := v.openParts(ctx, parts)
 	defer body.close()
-	request := PutRequest{Target: target, Body: body, Size: size}
+	request := PutRequest{Target: target, Body: body, Size: size, parts: body}
 	hasher := request.AttachMD5Hasher(ctx)
 	defer hasher.Release()
 	result, err := v.uploadClaimed(ctx, &request, handle)

@@ -95,6 +95,8 @@ type PutRequest struct {
 	// chunk, at UploadOffset. Put renews them. It keeps them after a failure, since the upload may resume.
 	HeldClaims   map[core.Fingerprint]string
 	UploadOffset int64
+	// parts is Body in a concatenation whose alias has missed.
+	parts *partsReader
 }
 
 // LinkRequest saves stored content by its hash.
