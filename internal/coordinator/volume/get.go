@@ -129,6 +129,9 @@ func (v *Volume) openBlobs(
 	if selected.YieldsBlocks {
 		return v.config.Content.OpenBlocks(ctx, stored, refresh)
 	}
+	if selected.keepsFrames {
+		return v.config.Content.OpenSource(ctx, stored, refresh)
+	}
 	if selected.AcceptsZstd {
 		return v.config.Content.OpenFrames(ctx, stored, refresh)
 	}

@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/hedge"
+	"github.com/wutong-build/dedupvol/internal/service/content/download"
+	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 )
 
 // partsReader reads the contents of several files in order. A goroutine opens the part after the current one, so that its
@@ -16,26 +21,47 @@ type partsReader struct {
 	opened  chan hedge.Outcome[io.ReadCloser]
 	cancel  context.CancelFunc
 	current io.ReadCloser
+	offset  int64
+
+	blockSize int64
+	// frames holds the zstd frames of the latest blocks by their offset. It is nil if framesMemory could not cover them.
+	framesMu     sync.Mutex
+	frames       map[int64]*buffer.Buffer
+	framesMemory admission.Reservation
 }
 
 // openParts returns a reader that the caller must close.
 func (v *Volume) openParts(ctx context.Context, parts []core.File) *partsReader {
-	p := &partsReader{opened: make(chan hedge.Outcome[io.ReadCloser])}
+	blockSize := v.config.Content.Store.BlockSize()
+	p := &partsReader{
+		opened: make(chan hedge.Outcome[io.ReadCloser]), blockSize: int64(blockSize), framesMemory: admission.NewReservation(ctx),
+	}
+	hasMemory := p.framesMemory.TryGrow(upload.MaxUnsentBlockCount * buffer.GetCost(blockSize))
+	if hasMemory {
+		p.frames = map[int64]*buffer.Buffer{}
+	}
 	ctx, p.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(p.opened)
+		var offset int64
 		for _, part := range parts {
-			body, err := v.openContent(ctx, part.Fingerprint, Range{Length: part.Size})
-			if p.opened <- (hedge.Outcome[io.ReadCloser]{Result: body, Err: err}); err != nil || ctx.Err() != nil {
+			next := hedge.Outcome[io.ReadCloser]{Err: ctx.Err()}
+			if next.Err == nil {
+				// The blocks of a part are those of the whole only if it starts at a block boundary.
+				selected := Range{Length: part.Size, keepsFrames: hasMemory && offset%p.blockSize == 0}
+				next.Result, next.Err = v.openContent(ctx, part.Fingerprint, selected)
+			}
+			if p.opened <- next; next.Err != nil {
 				return
 			}
+			offset += part.Size
 		}
 	}()
 	return p
 }
 
-func (p *partsReader) Read(buffer []byte) (count int, err error) {
-	for count == 0 && err == nil && len(buffer) > 0 {
+func (p *partsReader) Read(destination []byte) (count int, err error) {
+	for count == 0 && err == nil && len(destination) > 0 {
 		if p.current == nil {
 			next, hasNext := <-p.opened
 			if !hasNext {
@@ -46,12 +72,33 @@ func (p *partsReader) Read(buffer []byte) (count int, err error) {
 			}
 			p.current = next.Result
 		}
-		if count, err = p.current.Read(buffer); errors.Is(err, io.EOF) {
+		if count, err = p.current.Read(destination); errors.Is(err, io.EOF) {
 			p.closePart()
 			err = nil
 		}
 	}
+	if source, isSource := p.current.(download.SourceReader); isSource && count > 0 && p.frames != nil && p.offset%p.blockSize == 0 {
+		p.addFrames(source.CopyFrames())
+	}
+	p.offset += int64(count)
 	return count, err
+}
+
+// addFrames stores those of the block at p.offset, which may be nil.
+func (p *partsReader) addFrames(frames *buffer.Buffer) {
+	p.takeFrames(p.offset - upload.MaxUnsentBlockCount*p.blockSize).Release()
+	p.framesMu.Lock()
+	defer p.framesMu.Unlock()
+	p.frames[p.offset] = frames
+}
+
+// takeFrames implements upload.Body.TakeFrames.
+func (p *partsReader) takeFrames(offset int64) *buffer.Buffer {
+	p.framesMu.Lock()
+	defer p.framesMu.Unlock()
+	frames := p.frames[offset]
+	delete(p.frames, offset)
+	return frames
 }
 
 func (p *partsReader) closePart() {
@@ -69,4 +116,5 @@ func (p *partsReader) close() {
 			_ = next.Result.Close()
 		}
 	}
+	p.framesMemory.Release()
 }

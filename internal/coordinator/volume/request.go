@@ -171,6 +171,8 @@ type Range struct {
 	AcceptsZstd bool
 	// YieldsBlocks makes it a BlockReader instead, under the same conditions.
 	YieldsBlocks bool
+	// keepsFrames makes it a download.SourceReader, under the same conditions.
+	keepsFrames bool
 }
 
 // BlockReader yields the stored blocks of a file with their checkpoints, and no bytes.

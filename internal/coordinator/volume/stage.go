@@ -10,6 +10,9 @@ import (
 // stageBody stages the body of request as the best evidence suggests: a lookup, a marker, an alias, or the node's last uploads.
 func (v *Volume) stageBody(ctx context.Context, request *PutRequest) (*upload.Upload, error) {
 	body := upload.Body{Reader: request.Body, Size: request.Size, Tee: request.MD5Writer}
+	if request.parts != nil {
+		body.TakeFrames = request.parts.takeFrames
+	}
 	switch {
 	case request.isDigestFirst() || !request.PrefixHash.IsZero():
 		body.IsNew = true

@@ -56,7 +56,7 @@ func CompressBlock(data, destination []byte) []byte {
 	encoder := encoders.acquire()
 	frame := encoder.EncodeAll(data, destination[:0])
 	encoders.release(encoder)
-	if !isWorthDecoding(len(frame), len(data)) || !decodesTo(frame, data) {
+	if !isWorthDecoding(len(frame), len(data)) || !DecodesTo(frame, data) {
 		return nil
 	}
 	return frame
@@ -112,8 +112,8 @@ func isWorthDecoding(storedSize, rawSize int) bool {
 	return storedSize < rawSize-rawSize/minSavingDivisor
 }
 
-// decodesTo guards against a defect of the encoder. One frame becomes all replicas, after the hash was computed.
-func decodesTo(frame, expected []byte) bool {
+// DecodesTo guards against a defect of the encoder. One frame becomes all replicas, after the hash was computed.
+func DecodesTo(frame, expected []byte) bool {
 	scratch := buffer.New(len(expected)) // With its spare capacity, the decoder uses wide copies.
 	defer scratch.Release()
 	actual, err := DecompressBlock(frame, scratch.Data)

@@ -37,7 +37,16 @@ const (
 	formContent blockForm = iota // buffers that start with the content bytes
 	formEncoded
 	formEncodedIfCompressed // becomes one of the others, by the first block that is read at the latest
+	formBoth                // formContent, with fetchedBlock.compressed
 )
+
+// fetchedBlock holds a block in the iterator's form. With formBoth, a compressed block also has its encoded form.
+type fetchedBlock struct{ result, compressed *buffer.Buffer }
+
+func (b fetchedBlock) release() {
+	b.result.Release()
+	b.compressed.Release()
+}
 
 // blockIterator returns consecutive blocks, with readahead.
 type blockIterator struct {
@@ -47,8 +56,8 @@ type blockIterator struct {
 	downloader *Downloader
 	// The blocks before nextIndex are returned or in flight.
 	nextIndex, endIndex int64
-	inFlight            []chan hedge.Outcome[*buffer.Buffer]
-	current             *buffer.Buffer
+	inFlight            []chan hedge.Outcome[fetchedBlock]
+	current             fetchedBlock
 	release             func() // nil for a single block, which needs no pin and no readahead
 	// reservation covers depth blocks of blockCost bytes. Cached blocks count too, because the
 	// iterator keeps them in memory after their eviction.
@@ -64,6 +73,9 @@ func (d *Downloader) openBlockIterator(
 		ctx: ctx, source: source, form: form, downloader: d, nextIndex: firstIndex, endIndex: endIndex,
 		reservation: admission.NewReservation(ctx), depth: 1, maxDepth: MaxReadaheadDepth,
 		blockCost: buffer.GetCost(source.getLayout().GetDataSize(0)),
+	}
+	if form == formBoth {
+		iterator.blockCost *= 2
 	}
 	if endIndex-firstIndex == 1 {
 		return iterator, iterator.reservation.Grow(ctx, iterator.blockCost)
@@ -97,20 +109,23 @@ func (i *blockIterator) resolveForm(isCompressed bool) {
 	}
 }
 
-func (i *blockIterator) fetchBlock(index int64) (*buffer.Buffer, error) {
+func (i *blockIterator) fetchBlock(index int64) (fetchedBlock, error) {
 	block, err := i.source.fetchBlock(i.ctx, index)
 	if err != nil {
-		return nil, err
+		return fetchedBlock{}, err
+	}
+	if i.form == formBoth && block.decoded != nil {
+		return fetchedBlock{result: block.decoded, compressed: block.encoded}, nil
 	}
 	i.resolveForm(block.decoded != nil)
-	return block.keepForm(i.form == formEncoded), nil
+	return fetchedBlock{result: block.keepForm(i.form == formEncoded)}, nil
 }
 
 // readBlock returns the next block, which is valid until the next call or close.
 func (i *blockIterator) readBlock() ([]byte, error) {
-	i.current.Release()
-	i.current = nil
-	var fetched hedge.Outcome[*buffer.Buffer]
+	i.current.release()
+	i.current = fetchedBlock{}
+	var fetched hedge.Outcome[fetchedBlock]
 	if i.release == nil {
 		fetched.Result, fetched.Err = i.fetchBlock(i.nextIndex)
 	} else {
@@ -122,7 +137,7 @@ func (i *blockIterator) readBlock() ([]byte, error) {
 		return nil, fetched.Err
 	}
 	i.current = fetched.Result
-	return i.current.Data, nil
+	return i.current.result.Data, nil
 }
 
 // adjustDepth moves depth toward the read's share, as far as memory and the blocks in flight allow.
@@ -141,17 +156,17 @@ func (i *blockIterator) adjustDepth() {
 func (i *blockIterator) startReadahead() {
 	i.adjustDepth()
 	for ; len(i.inFlight) < i.depth && i.nextIndex < i.endIndex; i.nextIndex++ {
-		index, fetched := i.nextIndex, make(chan hedge.Outcome[*buffer.Buffer], 1)
+		index, fetched := i.nextIndex, make(chan hedge.Outcome[fetchedBlock], 1)
 		i.inFlight = append(i.inFlight, fetched)
 		go func() {
 			block, err := i.fetchBlock(index)
-			fetched <- hedge.Outcome[*buffer.Buffer]{Result: block, Err: err}
+			fetched <- hedge.Outcome[fetchedBlock]{Result: block, Err: err}
 		}()
 	}
 }
 
 func (i *blockIterator) close() {
-	i.current.Release()
+	i.current.release()
 	i.reservation.Release()
 	if i.release != nil {
 		i.release()

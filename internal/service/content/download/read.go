@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/compression"
 	"github.com/wutong-build/dedupvol/internal/platform/hedge"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
@@ -70,6 +71,20 @@ func (d *Downloader) OpenFrames(
 	ctx context.Context, content core.Content, refresh func(context.Context) (core.Content, error),
 ) (io.ReadCloser, error) {
 	return d.openReader(ctx, d.newReadSource(content, refresh), formEncodedIfCompressed, 0, content.Size)
+}
+
+// OpenSource is Open for the whole content and a caller that stores it again. The result is a SourceReader.
+func (d *Downloader) OpenSource(
+	ctx context.Context, content core.Content, refresh func(context.Context) (core.Content, error),
+) (io.ReadCloser, error) {
+	return d.openReader(ctx, d.newReadSource(content, refresh), formBoth, 0, content.Size)
+}
+
+// SourceReader yields content bytes, and no read spans two blocks.
+type SourceReader interface {
+	// CopyFrames returns the zstd frames of the block that was read last, or nil if it is stored raw or
+	// the reader is not from OpenSource.
+	CopyFrames() *buffer.Buffer
 }
 
 // FrameReader yields a zstd frame for each block if the content is stored compressed, and otherwise the
@@ -144,7 +159,7 @@ func (r *reader) fillBuffer() error {
 	index, start := r.offset/r.layout.BlockSize, r.offset%r.layout.BlockSize
 	end := min(r.layout.BlockSize, start+r.end-r.offset)
 	r.offset += end - start
-	if r.blocks.form == formContent {
+	if r.blocks.form != formEncoded {
 		r.unread = block[start:end]
 		return nil
 	}
@@ -163,6 +178,16 @@ func (r *reader) DescribeFrames() (size int64, isFramed bool) {
 		return core.UnknownSize, isFramed
 	}
 	return int64(len(r.unread)), isFramed
+}
+
+// CopyFrames implements SourceReader.
+func (r *reader) CopyFrames() *buffer.Buffer {
+	encoded := r.blocks.current.compressed
+	if encoded == nil {
+		return nil
+	}
+	stored, _ := r.layout.SplitBlock((r.offset-1)/r.layout.BlockSize, encoded.Data)
+	return buffer.Copy(&buffer.Buffer{Data: stored.Data})
 }
 
 func (r *reader) Read(destination []byte) (int, error) {

@@ -35,7 +35,7 @@ func (u *Upload) sealSmallCoded(ctx context.Context) (_ Sealed, isSufficient boo
 	u.hasher = blob.NewContentHasher(u.uploader.Store.BlockSize())
 	u.hasher.HashBlock(block.Data)
 	op := operation{block: block, command: uploadCommand{Size: u.size}}
-	op.compressed = u.uploader.compressor.startCompression(block, u.hasher, 0)
+	op.compressed = u.uploader.compressor.startCompression(block, nil, u.hasher, 0)
 	stream := u.openCodedStream(ctx, []operation{op})
 	if stream == nil {
 		block.Release()

@@ -34,13 +34,14 @@ func newCompressor(isDeferred bool) *compressor {
 func (c *compressor) hasSpareCore() bool { return len(c.slots) < c.spareSlotCount }
 
 // startCompression waits for a slot, and then runs compressInPlace in the background. Nobody may
-// access block.data until the result is closed.
-func (c *compressor) startCompression(block *buffer.Buffer, hasher *blob.ContentHasher, index int64) <-chan struct{} {
+// access block.data until the result is closed. It releases frames, which may be nil.
+func (c *compressor) startCompression(block, frames *buffer.Buffer, hasher *blob.ContentHasher, index int64) <-chan struct{} {
 	c.slots <- struct{}{}
 	finished := make(chan struct{})
 	block.Retain()
 	go func() {
-		compressInPlace(block, hasher, index)
+		compressInPlace(block, frames, hasher, index)
+		frames.Release()
 		block.Release()
 		close(finished)
 		<-c.slots
@@ -60,14 +61,20 @@ func compressBody(body, output []byte) []byte {
 	return body
 }
 
-// compressInPlace replaces the bytes of block with their zstd frame, unless they are incompressible. hasher has
-// hashed them as block index.
-func compressInPlace(block *buffer.Buffer, hasher *blob.ContentHasher, index int64) {
-	output := buffer.New(len(block.Data))
-	defer output.Release()
-	if frame := compression.CompressBlock(block.Data, output.Data); frame != nil {
-		hasher.RecordFrames(index, block.Data, frame)
-		block.Data = append(block.Data[:0], frame...)
+// compressInPlace replaces the bytes of block with zstd frames, unless they are incompressible. hasher has hashed them as
+// block index. It uses known, if that is not nil and decodes to them.
+func compressInPlace(block, known *buffer.Buffer, hasher *blob.ContentHasher, index int64) {
+	var frames []byte
+	if known != nil && len(known.Data) < len(block.Data) && compression.DecodesTo(known.Data, block.Data) {
+		frames = known.Data
+	} else {
+		output := buffer.New(len(block.Data))
+		defer output.Release()
+		frames = compression.CompressBlock(block.Data, output.Data)
+	}
+	if frames != nil {
+		hasher.RecordFrames(index, block.Data, frames)
+		block.Data = append(block.Data[:0], frames...)
 	}
 }
 

@@ -18,6 +18,9 @@ import (
 // compressed in parallel.
 const pipelineBlockCount = sessionQueueLength + 3
 
+// MaxUnsentBlockCount is the number of blocks that a pipeline holds before their compression.
+const MaxUnsentBlockCount = 3
+
 // streamBody sends the body to its destination: one block at a time, until there is memory for a
 // pipeline. first is a block that was already read, or nil.
 func (u *Upload) streamBody(ctx context.Context, source *bodyReader, first *buffer.Buffer) (err error) {
@@ -112,9 +115,13 @@ func (u *Upload) mayWasteCompression(block *buffer.Buffer) bool {
 func (u *Upload) prepareAppend(block *buffer.Buffer, end blob.Checkpoint) operation {
 	op := operation{command: uploadCommand{Kind: commandAppend, Checkpoint: end, Size: int64(len(block.Data))}}
 	op.block, op.command.IsNew = block, u.isNew || u.isDirect
-	compressor := u.uploader.compressor
+	compressor, index := u.uploader.compressor, u.appendCount
 	if u.isSampling || u.coded != nil || !compressor.isDeferred && (compressor.hasSpareCore() || !u.mayWasteCompression(block)) {
-		op.command.IsFinal, op.compressed = true, compressor.startCompression(block, u.hasher, u.appendCount)
+		var frames *buffer.Buffer
+		if u.takeFrames != nil {
+			frames = u.takeFrames(index * int64(u.uploader.Store.BlockSize()))
+		}
+		op.command.IsFinal, op.compressed = true, compressor.startCompression(block, frames, u.hasher, index)
 	}
 	u.appendCount++
 	return op
