@@ -145,8 +145,8 @@ func (u *partialUpload) linkBlob(ctx context.Context, target volume.Target) (err
 	}
 	whole := u.parts[0]
 	if len(u.parts) > 1 {
-		whole, err = uploads.Concatenate(ctx, u.session, volume.Target{Path: u.prefix + "whole", Lifetime: partLifetime}, u.parts)
-		if err != nil {
+		joined := volume.Target{Path: u.prefix + "whole", Lifetime: partLifetime, SkipsMD5: true}
+		if whole, err = uploads.Concatenate(ctx, u.session, joined, u.parts); err != nil {
 			return err
 		}
 	}

@@ -157,7 +157,7 @@ func (u *upload) joinChunks(ctx context.Context, body io.Reader, size int64) (co
 	if len(files) == 1 { // A single chunk is already the blob, and its hash is known.
 		return files[0], nil
 	}
-	target := volume.Target{Path: u.getDataPrefix() + wholeSuffix, Attributes: core.Attributes{Expires: u.expires}}
+	target := volume.Target{Path: u.getDataPrefix() + wholeSuffix, Attributes: core.Attributes{Expires: u.expires}, SkipsMD5: true}
 	return uploads.Concatenate(ctx, u.volume, target, files)
 }
 

@@ -33,6 +33,9 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 		listHash.Write(part.Fingerprint[:])
 		size += part.Size
 	}
+	if target.SkipsMD5 { // Its content may lack the MD5 that a link by the other alias must have.
+		listHash.Write([]byte{0})
+	}
 	claim := index.Claim{Fingerprint: core.Fingerprint(listHash.Sum(nil)), Claimant: string(target.Path), HasBody: true}
 	aliasPath := aliasPrefix + core.Path(claim.Fingerprint.String())
 	if result, err := v.linkAlias(ctx, target, aliasPath, size); !errors.Is(err, core.ErrContentMissing) {
@@ -52,8 +55,9 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 	body := v.openParts(ctx, parts)
 	defer body.close()
 	request := PutRequest{Target: target, Body: body, Size: size, parts: body}
-	hasher := request.AttachMD5Hasher(ctx)
-	defer hasher.Release()
+	if !target.SkipsMD5 {
+		defer request.AttachMD5Hasher(ctx).Release()
+	}
 	result, err := v.uploadClaimed(ctx, &request, handle)
 	if err == nil {
 		v.saveHint(ctx, aliasPath, map[string]string{aliasMetadataKey: result.File.Fingerprint.String()}, aliasLifetime)

@@ -55,6 +55,8 @@ type Target struct {
 	IsKept bool
 	// AcceptsTree lets the source of a copy or of NewRelink be a directory tree. Otherwise that gives ErrIsTree.
 	AcceptsTree bool
+	// SkipsMD5 spares Concatenate the MD5, which only S3 needs.
+	SkipsMD5 bool
 	// omitsMD5 keeps an MD5 that only the index knows out of the link. Its S3 ETag would otherwise
 	// tell a token without the link grant that the content was stored before.
 	omitsMD5 bool
