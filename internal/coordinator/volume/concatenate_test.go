@@ -2,6 +2,9 @@ package volume_test
 
 import (
 	"context"
+	"crypto/md5"
+	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -61,4 +64,69 @@ func TestRetryOfAConcatenationHashesNothing(t *testing.T) {
 		require.Less(t, time.Since(start), readDelay)
 		require.Equal(t, first.File.GetETag(), second.File.GetETag())
 	}, func(config *node.Config) { delayBlobReads(config, readDelay, isSlow.Load) })
+}
+
+// putParts saves the pieces of data that have sizes.
+func (c testCluster) putParts(data []byte, sizes ...int) (parts []core.File) {
+	for index, size := range sizes {
+		parts = append(parts, c.putFile(index, core.Path(fmt.Sprint("part/", index)), data[:size]).File)
+		data = data[size:]
+	}
+	return parts
+}
+
+func TestConcatenationOfAlignedAndUnalignedParts(t *testing.T) {
+	const block = codedBlockSize
+	runCodingCluster(t, func(c testCluster) {
+		for variant, sizes := range [][]int{
+			{8 * block, 8 * block, 8 * block, 100},
+			{8*block + 100, 8*block - 100, 8 * block, 0, block, 3000},
+			{1, block - 1, block, 20 * block, 2*block + 1, 9 * block},
+		} {
+			size := 0
+			for _, partSize := range sizes {
+				size += partSize
+			}
+			data := generateData(size + variant)[variant:]
+			for index, chunk := range slices.Collect(slices.Chunk(data, block)) {
+				if index%5 != 0 {
+					clear(chunk[len(chunk)/2:])
+				}
+			}
+			result, err := c.getVolume(9).Concatenate(c.Context(), volume.Target{Path: "whole"}, c.putParts(data, sizes...))
+			require.NoError(c, err)
+			require.EqualValues(c, md5.Sum(data), result.File.MD5)
+			require.Less(c, c.lookUpEntry(data).StoredSize, int64(size*3/4), "part sizes %v", sizes)
+			c.requireContent(3, "whole", data)
+		}
+	})
+}
+
+func TestConcatenationReportsAMissingPart(t *testing.T) {
+	runCodingCluster(t, func(c testCluster) {
+		stored := c.putParts(generateData(24*codedBlockSize), 8*codedBlockSize, 8*codedBlockSize, 8*codedBlockSize)
+		for index := range stored {
+			parts := slices.Clone(stored)
+			parts[index].Fingerprint[0]++
+			_, err := c.getVolume(0).Concatenate(c.Context(), volume.Target{Path: "whole"}, parts)
+			require.ErrorIs(c, err, core.ErrContentMissing)
+		}
+		for index := range stored {
+			c.deleteFile(stored[index].Path)
+		}
+		require.Zero(c, c.waitForConvergence().LinkCount)
+	})
+}
+
+func TestConcatenationHasAnMD5AfterOneThatSkippedIt(t *testing.T) {
+	runCluster(t, func(c testCluster) {
+		data := generateData(2 << 20)
+		parts := c.putParts(data, 1<<20, 1<<20)
+		layer, err := c.getVolume(0).Concatenate(c.Context(), volume.Target{Path: "layer", SkipsMD5: true}, parts)
+		require.NoError(c, err)
+		require.Zero(c, layer.File.MD5)
+		object, err := c.getVolume(1).Concatenate(c.Context(), volume.Target{Path: "object"}, parts)
+		require.NoError(c, err)
+		require.EqualValues(c, md5.Sum(data), object.File.MD5)
+	})
 }

@@ -3,6 +3,7 @@ package content
 import (
 	"bytes"
 	"io"
+	"slices"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/compression"
 	"github.com/wutong-build/dedupvol/internal/platform/hedge"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
@@ -166,6 +168,34 @@ func TestOpenFramesYieldsZstdOnlyForCompressedContent(t *testing.T) {
 			actual, err := compression.DecompressBlock(frames.Bytes(), make([]byte, len(compressible)))
 			require.NoError(t, err)
 			require.Equal(t, compressible, actual)
+		}
+	})
+}
+
+func TestUploadStoresKnownFramesOnlyIfTheyDecodeToTheirBlock(t *testing.T) {
+	runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
+		data := c.generateCompressibleData(3 * testBlockSize)
+		blocks := slices.Collect(slices.Chunk(data, testBlockSize))
+		// The compression of an upload yields one frame for a block.
+		twoFrames := compression.AppendFrame(compression.AppendFrame(nil, blocks[0][:100]), blocks[0][100:])
+		known := [][]byte{twoFrames, twoFrames, []byte("no frame")}
+		staged, err := c.nodes[0].StageBody(t.Context(), upload.Body{
+			Reader: bytes.NewReader(data), Size: int64(len(data)), IsNew: true,
+			TakeFrames: func(offset int64) *buffer.Buffer { return &buffer.Buffer{Data: known[offset/testBlockSize]} },
+		})
+		require.NoError(t, err)
+		defer staged.Close()
+		reader, err := c.nodes[1].OpenSource(t.Context(), c.sealUpload(staged, data), nil)
+		require.NoError(t, err)
+		defer reader.Close()
+		for index, expected := range blocks {
+			actual := make([]byte, testBlockSize)
+			_, err := io.ReadFull(reader, actual)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+			frames := reader.(download.SourceReader).CopyFrames().Data
+			require.True(t, compression.DecodesTo(frames, expected))
+			require.Equal(t, index == 0, bytes.Equal(frames, known[index]), "block %d", index)
 		}
 	})
 }
