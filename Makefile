@@ -7,7 +7,7 @@ PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
 export CGO_ENABLED := 0
 
 # The tests compile faster without debug information and vet, which golangci-lint runs.
-test test-unit test-processes test-upgrade simulate lint: export GOFLAGS += -trimpath -vet=off -gcflags=all=-dwarf=false
+test test-unit test-race test-processes test-upgrade simulate lint: export GOFLAGS += -trimpath -vet=off -gcflags=all=-dwarf=false
 
 .PHONY: build
 build:
@@ -27,11 +27,15 @@ test:
 	$(MAKE) --jobs=1 test-unit test-processes simulate
 	$(MAKE) test-upgrade UPGRADE_TESTS='AfterCrash|Rolling'
 
-# RACE=1 requires a C compiler. With more than one CPU, timers under testing/synctest can crash the
-# race detector of Go 1.26, and parallel tests would share that CPU. See journal/race-detector.md.
+UNIT_PACKAGES := ./client/... ./cmd/... ./internal/...
 .PHONY: test-unit
 test-unit:
-	$(if $(RACE),CGO_ENABLED=1) go test $(if $(RACE),-race -cpu 1 -parallel 1 -timeout 30m) ./client/... ./cmd/... ./internal/...
+	go test $(UNIT_PACKAGES)
+
+# Requires a C compiler.
+.PHONY: test-race
+test-race:
+	scripts/test-race $(UNIT_PACKAGES)
 
 # One package at a time, because each has a test that must not compete for the CPU.
 # The test cache cannot see the sources of the binary that these tests build.

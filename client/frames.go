@@ -26,10 +26,10 @@ const (
 )
 
 var (
-	framePool  = sync.Pool{New: func() any { return new([frameBufferSize]byte) }}
-	getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
-		return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
-	})
+	framePool = sync.Pool{New: func() any { return new([frameBufferSize]byte) }}
+	// decoder has a channel, which must not belong to the testing/synctest bubble of its first user. Only an invalid
+	// option can fail.
+	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 
 	errFrameTooLong = errors.New("a zstd frame exceeds the size of a block")
 )
@@ -125,10 +125,6 @@ func decodeFrame(frame, output []byte) decodedFrame {
 
 // decodeInto fails if the content of frame, which may be several frames, exceeds the capacity of output.
 func decodeInto(frame, output []byte) decodedFrame {
-	decoder, err := getDecoder()
-	if err != nil {
-		return decodedFrame{err: err}
-	}
 	data, err := decoder.DecodeAll(frame, output)
 	if err != nil {
 		return decodedFrame{err: fmt.Errorf("decode zstd frame of %d bytes: %w", len(frame), err)}

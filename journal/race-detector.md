@@ -1,7 +1,7 @@
 # The race detector in CI
 
 The simulation interleaves goroutines only where they block or lock, so it cannot find data races.
-`make test-unit RACE=1` therefore runs the unit tests with `-race`. Plain `make test` does not, because that needs a C compiler.
+`make test-race`, which was `make test-unit RACE=1`, therefore runs the unit tests with `-race`. CI runs it too. Plain `make test` does not, because that needs a C compiler.
 
 The first run found no race, and took 10 minutes of CPU on a 2-core VM, compilation included. The second
 died in `internal/service/control` with a segmentation fault inside ThreadSanitizer, while a timer started a
@@ -38,7 +38,7 @@ Twelve further runs on a loaded 32-core VM made three more tests fail.
 | A relay cut off from the control leader was alive at the end | The test: in all 12 failures of 60 runs, another node had become the leader. | The relay must not be a control voter. The assertion is unchanged. |
 | An idle node had five callers | A leadership moved 63 s after the start, because a failed handover was retried only after a minute. That also failed a balancing test in 1 of 29 runs. | The backoff starts at 2 s and doubles. The test waits until no shard has moved for a minute, and for the audit that follows a start. |
 
-## Not in CI
+## At first not in CI
 
 With the detector, `.ci/run` on two cores with an empty build cache had not reached the linters after
 18 minutes. The detector therefore has its own command.
@@ -55,7 +55,7 @@ lower than a complete run's on that VM, because four packages reached `go test`'
 | `internal/background/maintenance` | 275 s | The package's process |
 | `internal/api/admin`, `internal/storage/multiraft`, `internal/server` | 206 to 217 s each | The same |
 
-The detector stays out of `.ci/run`, for these reasons:
+The detector stayed out of `.ci/run`, for these reasons:
 
 - With `-cpu 1`, a package takes about its CPU time, on any number of cores. The slowest takes 5 to 12 minutes.
 - Beside the simulation, it would compete for memory too. The tests of `internal/server` held 13 GiB, those of
@@ -63,13 +63,23 @@ The detector stays out of `.ci/run`, for these reasons:
 - No complete run has passed yet, although each test has.
 
 The first reason would end with one process for each test. The longest took 73 s, and 84 minutes on 32 cores are 2.6 minutes.
-That needs a runner, which we have not built.
+That needs a runner.
 
 | Symptom in that run | Cause | Fix |
 |---|---|---|
 | The only data race, in `TestOverlappingRequestsForScatteredKeysShareEntries` | The test changed the machine of a running replica. | It restarts the nodes with that machine. |
 | 16 tests of `internal/api/reapi` failed, most because their cluster was not ready in 5 minutes | `-cpu 1` does not lower `-parallel`, so all their clusters shared one CPU. | `-parallel 1`, with which the package takes 143 s |
 | A save in `client` and one in `internal/api/registry` timed out, and `TestWorkloads` counted 15 connections in place of 4 | Probably the VM's overload. All three passed when repeated. | None |
+
+## One process for each test
+
+| Runner | Result |
+|---|---|
+| A wrapper for `go test -exec`, with 8 packages and 8 tests of each at once | 88 minutes of CPU on an overloaded VM, and no data race. With a third of a core, `TestMissingBlobsAreFoundAmongThousands`, which runs in real time, exceeded a shard call's 10 s. |
+| `scripts/test-race`: one list of all tests, and one process for each core | Kept. No test has to share its CPU. It reported a race that we planted. |
+
+Alone in its process, a test of `backup` crashed with "receive on synctest channel from outside bubble". The Go client created its shared zstd decoder on first use, so the decoder's
+channel belonged to the first bubble that read a file. In a whole package, some earlier test had created it outside a bubble. The decoder is now created with the package.
 
 ## On real processes
 
@@ -80,4 +90,4 @@ soak's `-prebuilt` a script that starts it with `GORACE=log_path=...`, because t
 |---|---|---|
 | Shortly after 4240b12 | One race, in a test that read the requests of a running `PutAll`. Two tests of allocation counts failed, and are now excluded under `-race`. | 32 faults, no report |
 | 4744cd3 | No race. `TestCluster/lost_response` failed, because it counted a request more; by the code, the client's probe of a slow endpoint. It now counts only writes. | 48 faults, no report |
-| 9a45b31c | One race, in a test. See [Not in CI](#not-in-ci). | Not run |
+| 9a45b31c | One race, in a test. See [above](#at-first-not-in-ci). | Not run |
