@@ -129,3 +129,5 @@ A host that stays 10 ms late now gets its verdict after 10 s instead of 3. `scri
 32-core VM. Both are slow, because 20 timers then took about 3 s. A sample now ends after one second. That gave 7.3, 5.4 and 9.7 s against 13.0, 8.9 and 7.4, so its gain is not established.
 
 On [400 hosts](full-size.md#400-and-1000-hosts-with-offers), these rules left 86 to 131 elections a minute. Some of those VMs were starved for a whole minute.
+
+They also missed most starved VMs there, which made the tail of saves. [The next rule](stolen-time.md) is far more sensitive.

@@ -17,7 +17,7 @@ type paddedPing struct {
 
 // ProcessorSample describes about one second of a process. It is zero for an idle one.
 type ProcessorSample struct {
-	// Lateness is the mean time from the expiry of a timer until its goroutine runs.
+	// Lateness is the mean time from the expiry of a timer until its goroutine runs. Each counts up to maxTimerLateness.
 	Lateness time.Duration
 	// Utilization is the busy fraction of the processors that the process may use.
 	Utilization float64

@@ -26,8 +26,8 @@ const (
 	writesPerSample = 16
 	// confirmationInterval replaces sampleInterval after a slow sample, until the verdict is clear.
 	confirmationInterval = 100 * time.Millisecond
-	// membersPerSlowMember bounds the fraction of a cluster that gives up its work.
-	membersPerSlowMember = 8
+	// membersPerSlowMember bounds the fraction of a cluster that gives up its work. One member always may.
+	membersPerSlowMember = 5
 	// schedulingDelaysPerProbe bounds a probe's wait for a processor, as a multiple of the mean wait of a goroutine.
 	// A probe passes through several goroutines and the network poller. See journal/slow-hosts.md.
 	schedulingDelaysPerProbe = 16
@@ -59,6 +59,9 @@ type Monitor struct {
 	config        Config
 	disk, network verdict
 	isSlow        atomic.Bool
+	// isDiskSlow and isNetworkSlow copy those verdicts for publishVerdict, whose calls publicationMu orders.
+	isDiskSlow, isNetworkSlow atomic.Bool
+	publicationMu             sync.Mutex
 	// isStarved and processorSample are the results of watchProcessor.
 	isStarved       atomic.Bool
 	processorSample atomic.Pointer[ProcessorSample]
@@ -103,6 +106,8 @@ func (m *Monitor) updateVerdicts(ctx context.Context) {
 		processorWait := m.estimateProcessorWait()
 		m.disk.addSample(taken.own.Sync-processorWait, taken.reference.Sync)
 		m.network.addSample(taken.own.RoundTrip-processorWait, taken.reference.RoundTrip)
+		m.isDiskSlow.Store(m.disk.isSlow)
+		m.isNetworkSlow.Store(m.network.isSlow)
 		isClear := m.disk.isSlow || m.network.isSlow || m.disk.score+m.network.score == 0
 		if isClear || !core.Sleep(ctx, confirmationInterval) {
 			return
@@ -122,9 +127,11 @@ func (m *Monitor) estimateProcessorWait() (wait time.Duration) {
 }
 
 func (m *Monitor) publishVerdict(ctx context.Context) {
+	m.publicationMu.Lock()
+	defer m.publicationMu.Unlock()
 	recorded, isMember := m.config.Members.GetMember(m.config.Endpoint.Self())
-	isStarved := m.isStarved.Load()
-	isSlow := (m.disk.isSlow || m.network.isSlow || isStarved) && (recorded.IsSlow || m.canAddSlowMember())
+	isDiskSlow, isNetworkSlow, isStarved := m.isDiskSlow.Load(), m.isNetworkSlow.Load(), m.isStarved.Load()
+	isSlow := (isDiskSlow || isNetworkSlow || isStarved) && (recorded.IsSlow || m.canAddSlowMember())
 	m.isSlow.Store(isSlow)
 	if !isMember || recorded.IsSlow == isSlow {
 		return
@@ -135,7 +142,7 @@ func (m *Monitor) publishVerdict(ctx context.Context) {
 	case isSlow:
 		coverage.Mark("node became slow")
 		m.config.Logger.Warn("the node is much slower than its peers, and gives up its leaderships and new data",
-			"is_disk_slow", m.disk.isSlow, "is_network_slow", m.network.isSlow, "is_processor_slow", isStarved)
+			"is_disk_slow", isDiskSlow, "is_network_slow", isNetworkSlow, "is_processor_slow", isStarved)
 	default:
 		coverage.Mark("slow node recovered")
 		m.config.Logger.Info("the node is no longer slow")
@@ -154,5 +161,5 @@ func (m *Monitor) canAddSlowMember() bool {
 			slowCount++
 		}
 	}
-	return slowCount*membersPerSlowMember < acceptingCount
+	return slowCount < max(acceptingCount/membersPerSlowMember, 1)
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// A sample of the processor consists of up to wakeCount timers, which together last for sampleInterval.
 	wakeCount = 20
+	// maxTimerLateness bounds what one timer adds to a sample, so that a single pause of any length is no starvation.
+	maxTimerLateness = 100 * time.Millisecond
 	// minActiveCPUTime is the processor time in one sampleInterval below which a process takes no sample.
 	minActiveCPUTime = 10 * time.Millisecond
 	// probeIterationCount takes about 10 µs.
@@ -34,14 +36,12 @@ func (m *ProcessorMeter) TakeSample(ctx context.Context, isRequired bool) (taken
 	if isSampled {
 		taken.ProbeDuration = math.MaxInt64
 		// A starved process would need several intervals for all timers.
-		var totalLateness, timerCount time.Duration
-		for ; timerCount < wakeCount && time.Since(start) < sampleInterval; timerCount++ {
+		for timerCount := 0; timerCount < wakeCount && time.Since(start) < sampleInterval; timerCount++ {
 			due := time.Now().Add(sampleInterval / wakeCount)
 			core.Sleep(ctx, time.Until(due))
-			totalLateness += max(time.Since(due), 0)
+			taken.Lateness += min(max(time.Since(due), 0), maxTimerLateness) / wakeCount
 			taken.ProbeDuration = min(taken.ProbeDuration, m.timeProbe())
 		}
-		taken.Lateness = totalLateness / max(timerCount, 1)
 	} else {
 		core.Sleep(ctx, core.ComputeTickDelay(sampleInterval))
 	}

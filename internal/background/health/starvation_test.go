@@ -12,7 +12,7 @@ import (
 
 func TestLateTimersMeanStarvationUnlessTheLoadExplainsThem(t *testing.T) {
 	const late, probe = 30 * time.Millisecond, 10 * time.Microsecond
-	usual, saturated := ProcessorSample{time.Millisecond, 0.3, probe}, ProcessorSample{late / 3, 0.9, probe}
+	usual, saturated := ProcessorSample{time.Millisecond, 0.3, probe}, ProcessorSample{late / 2, 0.9, probe}
 	for name, test := range map[string]struct {
 		own, reference ProcessorSample
 		isStarved      bool
@@ -22,7 +22,7 @@ func TestLateTimersMeanStarvationUnlessTheLoadExplainsThem(t *testing.T) {
 		"slow processor":           {ProcessorSample{late, 0.9, 3 * probe}, usual, true},
 		"hot":                      {ProcessorSample{late, 0.9, probe}, usual, false},
 		"all are busy":             {ProcessorSample{late, 0.9, probe}, saturated, false},
-		"slightly late":            {ProcessorSample{minExcessLateness, 0.2, probe}, ProcessorSample{}, false},
+		"slightly late":            {ProcessorSample{minLateness, 0.2, probe}, ProcessorSample{}, false},
 	} {
 		outlier := ProcessorSample{time.Second, 1, probe}
 		excess := test.own.computeExcessLateness([]ProcessorSample{test.reference, outlier, test.reference})
@@ -30,25 +30,49 @@ func TestLateTimersMeanStarvationUnlessTheLoadExplainsThem(t *testing.T) {
 	}
 }
 
-func TestModerateLatenessGivesTheVerdictOnlyIfItLasts(t *testing.T) {
-	var tested starvationVerdict
-	for range 5 {
-		for range 9 {
-			tested.addSample(10 * time.Millisecond)
+func TestReferencesOnTheSameStarvedMachineDoNotHideStarvation(t *testing.T) {
+	starved, usual := ProcessorSample{Lateness: 6 * time.Millisecond}, ProcessorSample{Lateness: time.Millisecond}
+	require.Equal(t, 3*time.Millisecond, starved.computeExcessLateness([]ProcessorSample{starved, usual, starved, usual}))
+}
+
+func TestIntermittentLatenessGivesTheVerdictSoonerInALargerCluster(t *testing.T) {
+	for nodeCount, expectedCount := range map[int]int{400: 4, 20: 10, 4: 49} {
+		var tested starvationVerdict
+		sampleCount := 0
+		for ; !tested.isStarved; sampleCount++ {
+			tested.addSample(time.Duration([]int{4, 3, -1}[sampleCount%3])*time.Millisecond, nodeCount, false)
 		}
-		tested.addSample(0)
+		require.Equal(t, expectedCount, sampleCount, nodeCount)
+	}
+}
+
+func TestOnePauseGivesNoVerdict(t *testing.T) {
+	var tested starvationVerdict
+	references := make([]ProcessorSample, maxReferenceCount)
+	for range 100 {
+		for _, lateness := range []time.Duration{maxTimerLateness / wakeCount, 0, 0} {
+			tested.addSample(ProcessorSample{Lateness: timerResolution + lateness}.computeExcessLateness(references), 1000, false)
+			require.False(t, tested.isStarved)
+		}
+	}
+}
+
+func TestRelapsedNodeRecoversEarlyAtTheLimitOfSlowNodes(t *testing.T) {
+	var tested starvationVerdict
+	for range 3 {
+		tested.addSample(clusterExcessSum, 1, true)
+		for range minRecoverySampleCount {
+			require.True(t, tested.isStarved)
+			tested.addSample(0, 1, true)
+		}
 		require.False(t, tested.isStarved)
 	}
-	for range 10 {
-		tested.addSample(10 * time.Millisecond)
-	}
-	require.True(t, tested.isStarved)
 }
 
 func TestEachRelapseDoublesTheRecovery(t *testing.T) {
 	normal := strings.Repeat(".", minRecoverySampleCount)
 	for samples, isStarved := range map[string]bool{
-		"xx.xx.xx":                               false,
+		"xx.......xx":                            false,
 		"xxx" + normal[1:]:                       true,
 		"xxx" + normal:                           false,
 		"xxx" + normal[1:] + "x" + normal[1:]:    true,
@@ -60,7 +84,7 @@ func TestEachRelapseDoublesTheRecovery(t *testing.T) {
 			var tested starvationVerdict
 			for _, sample := range samples {
 				time.Sleep(sampleInterval)
-				tested.addSample(map[rune]time.Duration{'x': starvedExcessSum}[sample])
+				tested.addSample(map[rune]time.Duration{'x': 3 * time.Millisecond, '.': -time.Millisecond}[sample], 400, false)
 			}
 			require.Equal(t, isStarved, tested.isStarved, samples)
 		})
