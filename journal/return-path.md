@@ -30,3 +30,11 @@ Four clusters of 40 nodes and about 110 shards ran `fleet` at the same time on a
 
 That is 9% of all packets. On the loopback interface it saves no measurable time, and we did not measure it alone between machines. Each call and each hop of a chain still ends with an acknowledgement,
 because the next packet on its connection is seconds away.
+
+## Keepalives for witnesses
+
+On 400 hosts, a request still caused 0.42 keepalive frames. The first and the last hop of a chain of witnesses use most of a node's 400 links every few seconds, and nothing returns on them. Two consecutive seconds with a message caused a ping. If a link
+has a message every 4 s, that predicts 12 pings a second for a node, and the run had 16.
+
+A link without an unanswered call now pings after five such seconds. By the same calculation that leaves a hundredth, plus the links to busy shards, which ping half as often. A dead connection that carries only messages is replaced after 8 s instead of 5.
+Any call on it, such as the ping after a late reply, restores the old timing.

@@ -150,10 +150,16 @@ func TestOnlyFrequentMessagesCausePings(t *testing.T) {
 		sendMessages(10, 3*keepaliveInterval)
 		require.Equal(t, writeCount+10, network.writeCount.Load())
 
+		for range 5 {
+			sendMessages(messageIntervalsToPing-1, keepaliveInterval)
+			time.Sleep(2 * keepaliveInterval)
+		}
+		require.Equal(t, writeCount+10+5*(messageIntervalsToPing-1), network.writeCount.Load())
+
 		sendMessages(40, keepaliveInterval/2)
 		require.EqualValues(t, 1, network.dialCount.Load())
 		network.silentBelow.Store(1)
-		sendMessages(2*silentIntervalLimit+4, keepaliveInterval/2)
+		sendMessages(2*(messageIntervalsToPing+answerIntervalLimit)+4, keepaliveInterval/2)
 		require.EqualValues(t, 2, network.dialCount.Load())
 	})
 }

@@ -13,12 +13,14 @@ import (
 )
 
 const (
-	// A client whose link is in use pings the server after silentIntervalsToPing intervals without a byte,
-	// and closes the link after silentIntervalLimit. It counts intervals and not elapsed time, so that its
-	// own pause is not blamed on the peer. A single message, such as an idle heartbeat, causes no ping.
-	keepaliveInterval     = time.Second
-	silentIntervalsToPing = 2
-	silentIntervalLimit   = 5
+	// A client with an unanswered call pings the server after silentIntervalsToPing intervals without a byte,
+	// and closes the link answerIntervalLimit intervals after the ping. It counts intervals and not elapsed time,
+	// so that its own pause is not blamed on the peer. Messages have no answer, and in a large cluster most links
+	// carry one every few seconds. They cause a ping only after messageIntervalsToPing consecutive intervals.
+	keepaliveInterval      = time.Second
+	silentIntervalsToPing  = 2
+	messageIntervalsToPing = 5
+	answerIntervalLimit    = 3
 
 	// A firewall or a reboot of the peer's host can end a connection without notice. If a link has
 	// received nothing for staleLinkAge, its next use is followed by a ping after pingDelay of silence.
@@ -35,7 +37,7 @@ const (
 var (
 	errIdle       = errors.New("connection is idle")
 	errStale      = fmt.Errorf("peer did not answer a ping within %s", pingTimeout)
-	errPeerSilent = fmt.Errorf("peer sent nothing for %s", silentIntervalLimit*keepaliveInterval)
+	errPeerSilent = fmt.Errorf("peer sent nothing for %s after a ping", answerIntervalLimit*keepaliveInterval)
 	errQueueFull  = fmt.Errorf("send queue exceeds %d bytes", callQueueLimit)
 )
 
@@ -47,12 +49,15 @@ type link struct {
 	connected chan struct{}
 	// lastRead is updated before the link becomes dormant, and nil before the first time.
 	lastRead atomic.Pointer[readSample]
-	// silentIntervals have passed since the socket's readCount became lastReadCount. The monitor owns both.
-	silentIntervals int
-	lastReadCount   uint64
+	// silentIntervals have passed since the socket's readCount became lastReadCount. pingInterval is its value at
+	// the ping, or zero. The monitor owns all three.
+	silentIntervals, pingInterval int
+	lastReadCount                 uint64
 
 	mu      sync.Mutex
 	lastTag uint64
+	// answeredTag is lastTag at the end of the last interval with a received byte.
+	answeredTag uint64
 	// pending is nil once the link has ended and its channels are closed.
 	pending map[uint64]chan []byte
 }
@@ -156,21 +161,28 @@ func (l *link) activate() {
 
 // checkSilence ends l if its peer has become silent.
 func (l *link) checkSilence(isInUse bool) (hasOutstanding bool) {
+	readCount := l.conn.socket.readCount.Load()
 	l.mu.Lock()
 	hasPending := len(l.pending) > 0
+	if readCount != l.lastReadCount {
+		l.answeredTag = l.lastTag
+	}
+	hasCalls := hasPending || l.lastTag != l.answeredTag // A caller may have given up.
 	l.mu.Unlock()
-	readCount := l.conn.socket.readCount.Load()
-	isAwaited := isInUse || hasPending || l.silentIntervals >= silentIntervalsToPing
+	isAwaited := isInUse || hasPending || l.pingInterval > 0
 	if readCount == l.lastReadCount && isAwaited {
-		switch l.silentIntervals++; l.silentIntervals {
-		case silentIntervalsToPing:
+		switch l.silentIntervals++; {
+		case l.pingInterval > 0:
+			if l.silentIntervals == l.pingInterval+answerIntervalLimit {
+				l.cancel(errPeerSilent)
+			}
+		case l.silentIntervals >= messageIntervalsToPing, hasCalls && l.silentIntervals >= silentIntervalsToPing:
+			l.pingInterval = l.silentIntervals
 			l.sendPing()
-		case silentIntervalLimit:
-			l.cancel(errPeerSilent)
 		}
 		return true
 	}
-	l.silentIntervals, l.lastReadCount = 0, readCount
+	l.silentIntervals, l.pingInterval, l.lastReadCount = 0, 0, readCount
 	if last := l.lastRead.Load(); !isInUse && !hasPending && (last == nil || last.readCount != readCount) {
 		l.lastRead.Store(&readSample{time: time.Now(), readCount: readCount})
 	}
