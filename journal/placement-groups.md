@@ -65,6 +65,19 @@ The balance is worse, so groups begin only at 128 hosts.
 Five voters now begin at 8 hosts. The old rule returned to three at a quarter fewer hosts, which is exactly the six that
 survive a pair. They now keep five, and survive a second pair.
 
+## Nodes without a replica
+
+On 400 hosts in 25 zones, some node had no shard replica in every sample. It was not slow. A group skips a node whose zone it has already, so **a node that directly follows one of its own zone on the ring is only in the group
+that begins at itself.** That is one node in 25 there, and one in three with three zones. Shards relocate only from nodes above 125% of the mean, so nothing fills a light node.
+
+| `BenchmarkVoterGroups`, 400 hosts: fewest replicas, 5th percentile, most | 1 zone, mean 28 | 25 zones, mean 23 | 3 zones, mean 23 |
+|---|---|---|---|
+| A destination begins at a random position, as now | 7, 18, 36 | 0, 8, 29 | 0, 3, 39 |
+| At a random node | 10, 19, 36 | 1, 8, 29 | 0, 3, 39 |
+| At the lightest of 8 random nodes | 9, 18, 36 | 0, 10, 30 | 0, 3, 41 |
+
+Neither change helps, because the other five nodes of that one group are full, and neither was committed. A remedy needs a ring on which the zones alternate, which would move the voters of every running cluster. It is not built.
+
 ## Found in review
 
 The groups first applied their own zone limit. The only host of a mistyped zone then got a fragment of every file. The limit

@@ -74,10 +74,10 @@ func TestVotersStayInGroupsThroughAFailure(t *testing.T) {
 // BenchmarkVoterGroups reports the chance that losing 1% of the hosts at once costs some shard its
 // quorum, and the spread of the replica counts.
 func BenchmarkVoterGroups(b *testing.B) {
-	for _, size := range []struct{ hostCount, shardCount int }{{400, 1900}, {1000, 6400}} {
+	for _, size := range []struct{ hostCount, zoneCount, shardCount int }{{400, 1, 1900}, {400, 25, 1540}, {400, 3, 1540}, {1000, 1, 6400}} {
 		for _, isGrouped := range []bool{false, true} {
-			b.Run(fmt.Sprintf("hosts=%d/grouped=%t", size.hostCount, isGrouped), func(b *testing.B) {
-				shards := splitShards(b, size.hostCount, 1, size.shardCount, isGrouped)
+			b.Run(fmt.Sprintf("hosts=%d/zones=%d/grouped=%t", size.hostCount, size.zoneCount, isGrouped), func(b *testing.B) {
+				shards := splitShards(b, size.hostCount, size.zoneCount, size.shardCount, isGrouped)
 				settleShards(b, shards, func(*planInput) {})
 				model := durability.NewModel(size.hostCount, 2)
 				for _, p := range shards {
@@ -87,6 +87,7 @@ func BenchmarkVoterGroups(b *testing.B) {
 				b.ReportMetric(0, "ns/op")
 				b.ReportMetric(100*model.EstimateLossProbability(size.hostCount/100), "%-loss")
 				b.ReportMetric(float64(counts[0]), "min-replicas")
+				b.ReportMetric(float64(counts[len(counts)/20]), "p5-replicas")
 				b.ReportMetric(float64(counts[len(counts)-1]), "max-replicas")
 			})
 		}
