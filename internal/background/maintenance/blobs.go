@@ -191,7 +191,12 @@ func (s *Service) resolvePendingBlobs(ctx context.Context, dueEpoch core.Epoch) 
 	}
 	var lastErr error
 	listErr := VisitBlobs(s.config.Blobs.ListPending, func(infos []blob.Info) error {
-		if err := s.resolveBlobs(ctx, slices.DeleteFunc(infos, isDeferred), s.lookUpStaleEntries); err != nil {
+		due, lookUp := slices.DeleteFunc(infos, isDeferred), s.lookUpStaleEntries
+		// A blob from before the start may be of an old disk, and its deletion may have preceded the rollback.
+		if slices.ContainsFunc(due, func(info blob.Info) bool { return uint64(info.Epoch) <= s.resumedEpoch.Load() }) {
+			lookUp = s.lookUpCurrentEntries
+		}
+		if err := s.resolveBlobs(ctx, due, lookUp); err != nil {
 			lastErr = err
 		}
 		return ctx.Err()
