@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/overlay"
 )
@@ -19,11 +20,13 @@ var (
 	declaredMarks []string
 )
 
+// listMarks returns the distinct submatches of pattern in text.
 func listMarks(pattern *regexp.Regexp, text string) (names []string) {
 	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
 		names = append(names, match[1])
 	}
-	return names
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // embedDeclaredMarks returns a file that sets declaredMarks.

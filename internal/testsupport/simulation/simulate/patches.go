@@ -15,10 +15,16 @@ const packageDirectory = "internal/testsupport/simulation/simulate"
 // mutationVariable is the environment variable that names a worker's mutation.
 const mutationVariable = "DEDUPVOL_MUTATION"
 
-// mutationSupport is added to every package that a mutation patches.
+// mutationSupport is added to every package that a mutation patches. isMutated prints the name of each
+// mutation at its first evaluation. It uses no map, which would draw from the random numbers of the seed.
 const mutationSupport = `package %s
 import "os"
 var activeMutation = os.Getenv(%q)
+var isMutationEvaluated [%d]bool
+func isMutated(index int, name string) bool {
+	if !isMutationEvaluated[index] { isMutationEvaluated[index] = true; println("evaluated:", name) }
+	return name == activeMutation
+}
 func skipIf(isSkipped bool, function func() error) error { if isSkipped { return nil }; return function() }`
 
 var (
@@ -49,12 +55,13 @@ func concatenateFiles(files embed.FS, pattern string) string {
 
 // listMutations makes each mutation conditional, so that one build serves them all.
 func listMutations() (parsed []mutation) {
-	for _, section := range strings.Split(concatenateFiles(mutationFiles, "patches/mutations/*"), "\n=== ")[1:] {
+	sections := strings.Split(concatenateFiles(mutationFiles, "patches/mutations/*"), "\n=== ")[1:]
+	for index, section := range sections {
 		name, patch, _ := strings.Cut(section, "\n")
-		hunks := overlay.ParsePatch(strings.ReplaceAll(patch, "MUTATED", fmt.Sprintf("(activeMutation == %q)", name)))
+		hunks := overlay.ParsePatch(strings.ReplaceAll(patch, "MUTATED", fmt.Sprintf("isMutated(%d, %q)", index, name)))
 		for _, hunk := range hunks {
 			directory := path.Dir(hunk.Path)
-			source := fmt.Sprintf(mutationSupport, path.Base(directory), mutationVariable)
+			source := fmt.Sprintf(mutationSupport, path.Base(directory), mutationVariable, len(sections))
 			hunks = append(hunks, overlay.Hunk{Path: directory + "/mutation.go", New: source})
 		}
 		parsed = append(parsed, mutation{name, hunks})

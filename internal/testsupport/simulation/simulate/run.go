@@ -23,10 +23,7 @@ const (
 	silentLevel    = slog.LevelError + 1
 )
 
-var (
-	violationPattern = regexp.MustCompile(`^(violation|panic): `)
-	verdictPattern   = regexp.MustCompile(`(?m)^(passed|violation|panic|fatal error|SIGQUIT): .{0,300}`)
-)
+var verdictPattern = regexp.MustCompile(`(?m)^(passed|violation|panic|fatal error|SIGQUIT): .{0,300}`)
 
 func newWorker(seed uint64, mutation string, level slog.Level) *exec.Cmd {
 	worker := exec.Command(os.Args[0], "-worker", fmt.Sprint("-first=", seed), fmt.Sprint("-log-level=", level))
@@ -55,9 +52,8 @@ func runSeed(seed uint64, mutation string, level slog.Level) (r result) {
 	return r
 }
 
-// visitSeeds runs the seeds on all cores. It calls visit for one result at a time, and starts no
-// further seed once that has returned false.
-func visitSeeds(mutation string, visit func(seed uint64, r result) bool) {
+// visitSeeds runs the seeds on all cores. It calls visit for one result at a time.
+func visitSeeds(visit func(seed uint64, r result)) {
 	var mu sync.Mutex
 	var workers sync.WaitGroup
 	nextSeed, endSeed := *firstSeed, *firstSeed+*seedCount
@@ -69,17 +65,15 @@ func visitSeeds(mutation string, visit func(seed uint64, r result) bool) {
 				seed := nextSeed
 				nextSeed++
 				mu.Unlock()
-				r := runSeed(seed, mutation, silentLevel)
-				if mutation == "" && r.hasPassed && seed%replayInterval == 0 {
+				r := runSeed(seed, "", silentLevel)
+				if r.hasPassed && seed%replayInterval == 0 {
 					if second := runSeed(seed, "", slog.LevelDebug); second.verdict != r.verdict {
 						r.hasPassed, r.verdict = false, fmt.Sprintf("a second run gave %q after %q",
 							second.verdict, r.verdict)
 					}
 				}
 				mu.Lock()
-				if !visit(seed, r) {
-					endSeed = 0
-				}
+				visit(seed, r)
 			}
 		})
 	}
@@ -90,58 +84,30 @@ func visitSeeds(mutation string, visit func(seed uint64, r result) bool) {
 const minSeedsForCoverage = 200
 
 func runSeeds() (err error) {
-	markCounts, failureCount := map[string]int{}, 0
+	seedCounts, failureCount := map[string]int{}, 0
 	for _, name := range declaredMarks {
-		markCounts[name] = 0
+		seedCounts[name] = 0
 	}
 	var cpuTime time.Duration
-	visitSeeds("", func(seed uint64, r result) bool {
+	visitSeeds(func(seed uint64, r result) {
 		cpuTime += r.cpuTime
 		for _, name := range listMarks(reachedMarkPattern, r.output) {
-			markCounts[name]++
+			seedCounts[name]++
 		}
 		if !r.hasPassed {
 			failureCount++
 			fmt.Printf("seed %d: %s\n", seed, r.verdict)
 			err = fmt.Errorf("replay a failure with: make replay SEED=%d", seed)
 		}
-		return true
 	})
-	for _, name := range slices.Sorted(maps.Keys(markCounts)) {
-		fmt.Printf("%9d  %s\n", markCounts[name], name)
-		if markCounts[name] == 0 && *seedCount >= minSeedsForCoverage {
+	fmt.Printf("%9s  %s\n", "Seeds", "Mark")
+	for _, name := range slices.Sorted(maps.Keys(seedCounts)) {
+		fmt.Printf("%9d  %s\n", seedCounts[name], name)
+		if seedCounts[name] == 0 && *seedCount >= minSeedsForCoverage {
 			err = errors.Join(err, fmt.Errorf("no seed reached %q", name))
 		}
 	}
 	fmt.Printf("%d of %d seeds failed; %.2f s of CPU per seed\n",
 		failureCount, *seedCount, cpuTime.Seconds()/float64(*seedCount))
-	return err
-}
-
-func runMutations() (err error) {
-	pattern, err := regexp.Compile(*mutations)
-	if err != nil {
-		return err
-	}
-	selected := slices.DeleteFunc(listMutations(), func(m mutation) bool { return !pattern.MatchString(m.name) })
-	if len(selected) == 0 {
-		return fmt.Errorf("no mutation matches %q", pattern)
-	}
-	for _, m := range selected {
-		failures := map[uint64]string{}
-		visitSeeds(m.name, func(seed uint64, r result) bool {
-			// A seed that runs out of real time, or also fails without the mutation, shows nothing.
-			if violationPattern.MatchString(r.verdict) && runSeed(seed, "", silentLevel).hasPassed {
-				failures[seed] = r.verdict
-			}
-			return len(failures) == 0
-		})
-		if len(failures) == 0 {
-			err = errors.Join(err, fmt.Errorf("mutation %s survived %d seeds", m.name, *seedCount))
-			continue
-		}
-		seed := slices.Min(slices.Collect(maps.Keys(failures)))
-		fmt.Printf("%-36s seed %-6d %.110s\n", m.name, seed, failures[seed])
-	}
 	return err
 }
