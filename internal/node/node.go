@@ -179,7 +179,7 @@ func (n *Node) openServices() (err error) {
 	}
 	n.Volume = volume.New(c.Volume)
 	n.Trees = trees.New(trees.Config{
-		Router: n.Router, Volume: n.Volume, Members: n.Mirror, GetGeneration: n.getTreeGeneration,
+		Router: n.Router, Volume: n.Volume, GetGeneration: n.getTreeGeneration,
 	})
 	n.Evictor = eviction.New(n.Router, n.Mirror, n.Volume, n.quotas)
 	n.Repairer = repair.New(repair.Config{

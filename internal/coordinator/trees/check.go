@@ -12,6 +12,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/core/tree"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
@@ -30,7 +31,7 @@ type treeCheck struct {
 	generation uint64
 	canUpload  bool
 
-	// exceptions are those of a usable margin report, or nil. They are requested once a mark could spare a probe.
+	// exceptions are those of a complete margin report, or nil. They are requested once a mark could spare a probe.
 	exceptions         map[core.Fingerprint]bool
 	hasRequestedReport bool
 
@@ -99,6 +100,19 @@ func (k *treeCheck) isCovered(ctx context.Context, node *checkedNode) bool {
 		k.exceptions, k.hasRequestedReport = k.getExceptions(ctx), true
 	}
 	return k.exceptions != nil
+}
+
+// getExceptions returns those of a complete margin report, or nil.
+func (c *Coordinator) getExceptions(ctx context.Context) map[core.Fingerprint]bool {
+	report, err := c.index.GetMarginReport(ctx)
+	if err != nil || !report.IsComplete {
+		return nil
+	}
+	exceptions := make(map[core.Fingerprint]bool, len(report.Exceptions))
+	for _, fingerprint := range report.Exceptions {
+		exceptions[fingerprint] = true
+	}
+	return exceptions
 }
 
 // selectUnverified omits the nodes that need no check. It asks the lease, and then the index.
@@ -179,6 +193,7 @@ func (k *treeCheck) confirmNodes(ctx context.Context, group core.Path, nodes []c
 			children = append(children, checkedNode{summary: child, mark: checked.mark})
 		}
 	}
+	counters.TreeProbes.Add(float64(len(members)))
 	for start := 0; start < len(members); start += maxConfirmedCount {
 		chunk := members[start:min(start+maxConfirmedCount, len(members))]
 		for offset, member := range k.config.Volume.ConfirmMembers(ctx, group, chunk) {

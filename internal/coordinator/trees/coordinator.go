@@ -31,9 +31,8 @@ var ErrNotTree = errors.New("names a file, not a directory tree")
 
 // Config holds the dependencies of a Coordinator.
 type Config struct {
-	Router  *routing.Router
-	Volume  *volume.Volume
-	Members core.Membership
+	Router *routing.Router
+	Volume *volume.Volume
 	// GetGeneration returns that of a new core.TreeMark, or zero while a forced recovery suspends reclamation.
 	GetGeneration func() uint64
 }
@@ -45,7 +44,6 @@ type Coordinator struct {
 	namespace namespace.Client
 	index     *index.Client
 	nodes     *nodeCache
-	margins   marginCache
 }
 
 // New returns a Coordinator.

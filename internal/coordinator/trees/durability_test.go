@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
@@ -31,6 +33,17 @@ func (f *fixture) lookUpContent(content string) index.Entry {
 
 func (f *fixture) findNodeIndex(id core.NodeID) int {
 	return slices.IndexFunc(f.Nodes, func(member *node.Node) bool { return member != nil && member.ID() == id })
+}
+
+// stopTwoHosts stops two nodes that have a replica of content, and spares the coordinator.
+func (f *fixture) stopTwoHosts(content string) (stopped []core.NodeID) {
+	for _, replica := range f.lookUpContent(content).Replicas {
+		if replica.Node != f.node.ID() && len(stopped) < 2 {
+			f.StopNode(f.findNodeIndex(replica.Node))
+			stopped = append(stopped, replica.Node)
+		}
+	}
+	return stopped
 }
 
 // byteCounter counts the bytes of peer calls.
@@ -83,6 +96,56 @@ func TestWorkOfASaveFollowsItsChangeWhileAHostIsDown(t *testing.T) {
 	}, withDefaultEpochs, func(config *node.Config) { config.Transport = byteCounter{config.Transport, byteCount} })
 }
 
+func countProbes(t *testing.T) float64 {
+	var metric dto.Metric
+	require.NoError(t, counters.TreeProbes.Write(&metric))
+	return metric.GetCounter().GetValue()
+}
+
+// Most pairs of so few hosts share contents, so this is a harder case than a large cluster.
+func TestSavesUsuallySkipTheProbesWhileHostsKeepFailing(t *testing.T) {
+	const nodeCount, downCount, failureCount, savesPerFailure = 12, 3, 6, 8
+	runWithNodes(t, nodeCount, func(t *testing.T, f *fixture) {
+		files := map[string]string{}
+		saveTree := func() (hasProbed bool) {
+			before := countProbes(t)
+			_, err := treetest.SaveFiles(t.Context(), f.node.Trees, "a", files)
+			require.NoError(t, err)
+			return countProbes(t) > before
+		}
+		time.Sleep(2 * time.Minute) // The balancer adds the voters.
+		for position := range 40 { // The contents of one request would share their hosts.
+			files[fmt.Sprint(position)] = fmt.Sprint("file ", position)
+			saveTree()
+		}
+		probedCount := 0
+		for failure := range failureCount {
+			if failure >= downCount {
+				require.NoError(t, f.StartNode(1+failure-downCount))
+			}
+			f.StopNode(1 + failure)
+			for save := range savesPerFailure {
+				files[fmt.Sprint(save)] = fmt.Sprint("version ", failure, save)
+				if saveTree() {
+					probedCount++
+				}
+				time.Sleep(10 * time.Second)
+			}
+		}
+		t.Logf("%d of %d saves have probed", probedCount, failureCount*savesPerFailure)
+		require.LessOrEqual(t, probedCount, failureCount*savesPerFailure/4)
+
+		for index, member := range f.Nodes {
+			if member == nil {
+				require.NoError(t, f.StartNode(index))
+			}
+		}
+		time.Sleep(time.Minute)
+		f.stopTwoHosts(files["0"])
+		require.True(t, saveTree(), "beside two hosts that have just failed")
+	}, withDefaultEpochs, func(config *node.Config) { config.DeadTimeout = 15 * time.Second })
+}
+
 // measureRows returns the uncompressed bytes of the rows of the namespace and the index, summed over all replicas.
 func (f *fixture) measureRows() (byteCount int) {
 	for _, member := range f.Nodes {
@@ -117,25 +180,23 @@ func TestWorkOfAnUnchangedSaveAtANewPath(t *testing.T) {
 }
 
 func TestMarkedTreeAsksForAFileWhoseHostsAreDown(t *testing.T) {
-	runWithNodes(t, 9, func(t *testing.T, f *fixture) {
-		time.Sleep(2 * time.Minute) // The balancer adds the voters.
-		saved := f.mustSaveTree("a", "first")
-		require.Equal(t, core.NewTreeMark(saved.Tree.Mark.GetGeneration(), true), saved.Tree.Mark)
-		f.mustSaveTree("a", "first") // The node now has a report without exceptions.
-		var stopped []core.NodeID
-		for _, replica := range f.lookUpContent("first").Replicas {
-			if replica.Node != f.node.ID() && len(stopped) < 2 {
-				f.StopNode(f.findNodeIndex(replica.Node))
-				stopped = append(stopped, replica.Node)
-			}
-		}
-		time.Sleep(20 * time.Second)
-		f.mustSaveTree("a", "first")
-		replicas := slices.DeleteFunc(f.lookUpContent("first").Replicas, func(replica core.Location) bool {
-			return slices.Contains(stopped, replica.Node)
+	for name, delay := range map[string]time.Duration{"before they are suspect": 0, "after they are suspect": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runWithNodes(t, 9, func(t *testing.T, f *fixture) {
+				time.Sleep(2 * time.Minute) // The balancer adds the voters.
+				saved := f.mustSaveTree("a", "first")
+				require.Equal(t, core.NewTreeMark(saved.Tree.Mark.GetGeneration(), true), saved.Tree.Mark)
+				f.mustSaveTree("a", "first") // The collector now has a report without exceptions.
+				stopped := f.stopTwoHosts("first")
+				time.Sleep(delay)
+				f.mustSaveTree("a", "first")
+				replicas := slices.DeleteFunc(f.lookUpContent("first").Replicas, func(replica core.Location) bool {
+					return slices.Contains(stopped, replica.Node)
+				})
+				require.GreaterOrEqual(t, len(replicas), 2)
+			}, withDefaultEpochs)
 		})
-		require.GreaterOrEqual(t, len(replicas), 2)
-	}, withDefaultEpochs)
+	}
 }
 
 func (f *fixture) deleteBlobs(fingerprint core.Fingerprint) {

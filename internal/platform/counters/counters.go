@@ -30,6 +30,9 @@ var (
 // TreeBlocks counts the compressed blocks of directory trees by their origin: "built" or "shared".
 var TreeBlocks = newCounter("tree_blocks", "Blocks of directory trees that readers have requested.", "origin")
 
+// TreeProbes counts the contents that the checks before the links of directory trees have probed.
+var TreeProbes = newCounter("tree_probes", "Files and nodes that were probed before the link of a directory tree.").WithLabelValues()
+
 // The counters of the eviction by size.
 var (
 	EvictedFiles = newCounter("evicted_files", "Files that the node has evicted by size.").WithLabelValues()

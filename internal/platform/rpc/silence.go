@@ -154,7 +154,7 @@ func (d *SilenceDetector) runCheck(node core.NodeID, peer *peerSilence, conclude
 	}
 	wasResponsive := peer.state.CompareAndSwap(peerResponsive, peerAwaited)
 	pinged := make(chan error, 1)
-	go func() { pinged <- d.sendPing(ctx, node) }()
+	go func() { pinged <- d.SendPing(ctx, node) }()
 	for waited := time.Duration(0); peer.state.Load() != peerResponsive; waited += checkTickInterval {
 		if waited >= timeout+distance {
 			peer.markSilent()
@@ -184,8 +184,8 @@ func (p *peerSilence) markSilent() {
 	p.state.CompareAndSwap(peerAwaited, peerSilent)
 }
 
-// sendPing tries a new connection if an established one fails.
-func (d *SilenceDetector) sendPing(ctx context.Context, node core.NodeID) error {
+// SendPing returns nil once node has answered. It tries a new connection if an established one fails.
+func (d *SilenceDetector) SendPing(ctx context.Context, node core.NodeID) error {
 	_, err := pingMethod.Call(ctx, d.endpoint, node, &codec.Empty{})
 	if err != nil && !errors.Is(err, ErrNotSent) && ctx.Err() == nil {
 		_, err = pingMethod.Call(ctx, d.endpoint, node, &codec.Empty{})

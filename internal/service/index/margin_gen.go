@@ -10,21 +10,13 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *MarginReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Impaired)))
-	for za0001 := range z.Impaired {
-		o, err = z.Impaired[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Impaired", za0001)
-			return
-		}
-	}
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Exceptions)))
-	for za0002 := range z.Exceptions {
-		o, err = z.Exceptions[za0002].MarshalMsg(o)
+	for za0001 := range z.Exceptions {
+		o, err = z.Exceptions[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Exceptions", za0002)
+			err = msgp.WrapError(err, "Exceptions", za0001)
 			return
 		}
 	}
@@ -45,39 +37,18 @@ func (z *MarginReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Impaired")
-			return
-		}
-		if cap(z.Impaired) >= int(zb0002) {
-			z.Impaired = (z.Impaired)[:zb0002]
-		} else {
-			z.Impaired = make([]core.NodeID, zb0002)
-		}
-		for za0001 := range z.Impaired {
-			bts, err = z.Impaired[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Impaired", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
 			err = msgp.WrapError(err, "Exceptions")
 			return
 		}
-		if cap(z.Exceptions) >= int(zb0003) {
-			z.Exceptions = (z.Exceptions)[:zb0003]
+		if cap(z.Exceptions) >= int(zb0002) {
+			z.Exceptions = (z.Exceptions)[:zb0002]
 		} else {
-			z.Exceptions = make([]core.Fingerprint, zb0003)
+			z.Exceptions = make([]core.Fingerprint, zb0002)
 		}
-		for za0002 := range z.Exceptions {
-			bts, err = z.Exceptions[za0002].UnmarshalMsg(bts)
+		for za0001 := range z.Exceptions {
+			bts, err = z.Exceptions[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Exceptions", za0002)
+				err = msgp.WrapError(err, "Exceptions", za0001)
 				return
 			}
 		}
@@ -115,12 +86,8 @@ func (z *MarginReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MarginReport) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Impaired {
-		s += z.Impaired[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Exceptions {
-		s += z.Exceptions[za0002].Msgsize()
+	for za0001 := range z.Exceptions {
+		s += z.Exceptions[za0001].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.DurationSize
 	return

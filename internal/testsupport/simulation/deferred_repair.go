@@ -19,6 +19,7 @@ func (s *simulation) stopAwaitedHosts(context.Context) {
 	recordMark("incident: awaited hosts")
 	s.waitUntil("the upgrade is finalized", s.tryFinalization)
 	s.waitUntil("all shards have their voters", func() error { return s.checkVoters(6) })
+	s.saveTreeBesideFailedHosts()
 	var fingerprints []core.Fingerprint
 	for range 12 {
 		content := s.createContent(1 + rand.IntN(choose(blockSize/16, 2*blockSize)))

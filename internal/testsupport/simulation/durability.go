@@ -48,10 +48,11 @@ type blobIdentity struct {
 
 var replicaIdentity = blobIdentity{dataCount: 1}
 
-// isDurable judges by the disks alone, and not by the index.
-func (s *simulation) isDurable(fingerprint core.Fingerprint, start time.Time) bool {
+// isDurable judges by the disks alone, and not by the index. It ignores those of excludedNodes.
+func (s *simulation) isDurable(fingerprint core.Fingerprint, start time.Time, excludedNodes ...core.NodeID) bool {
 	var holders []holder
 	candidates, isVictimExcused := s.cloneDisks(start)
+	candidates = slices.DeleteFunc(candidates, func(candidate holder) bool { return slices.Contains(excludedNodes, candidate.node) })
 	if isVictimExcused {
 		holders = append(holders, holder{blobs: []blobIdentity{replicaIdentity}})
 	}

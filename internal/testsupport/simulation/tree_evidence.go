@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/scheduler"
 )
 
 // These checks verify the premises of the protocol of trees directly. A false one loses a file only in a rare race.
@@ -90,7 +93,7 @@ func (c *treeCheck) checkMark(ctx context.Context, contents []core.Fingerprint, 
 	}
 	start := time.Now()
 	core.Sleep(ctx, c.tunables.EpochInterval)
-	report, err := c.index.GetMarginReport(ctx, nil)
+	report, err := c.index.GetMarginReport(ctx)
 	if err != nil || !report.IsComplete || report.Age > time.Since(start) || slices.Contains(report.Exceptions, contents[position]) {
 		return
 	}
@@ -98,6 +101,51 @@ func (c *treeCheck) checkMark(ctx context.Context, contents []core.Fingerprint, 
 	if err == nil && slices.Equal(current.ListLocations(), entries[position].Entry.ListLocations()) {
 		c.reportIfLinked(ctx, "a content below a mark lacks the full margin, and is no exception: %s", contents[position])
 	}
+}
+
+// saveTreeBesideFailedHosts saves a tree again right after two hosts of one of its files have failed, which no node has
+// noticed yet. The running hosts alone must then have all of it twice (promise P1). Each shard must have six voters.
+func (s *simulation) saveTreeBesideFailedHosts() {
+	if len(s.treePaths) == 0 {
+		return
+	}
+	file := s.createContent(8 + rand.IntN(blockSize/16))
+	member := tree.Entry{Path: "file", Type: tree.File, Size: int64(len(file)), Fingerprint: sha256.Sum256(file)}
+	version, path := s.buildTree([]tree.Entry{{Type: tree.Directory}, member}), core.Path(treePrefix+s.allocateName("marked"))
+	saveTree := func(ctx context.Context, n *node.Node) error {
+		_, err := s.drawTreeSave(volume.Target{Path: path}, path, version.nodes).Run(ctx, n.Trees)
+		return err
+	}
+	var replicas []core.Location
+	err := s.callAnyNode(func(ctx context.Context, n *node.Node) error {
+		err := saveTree(ctx, n)
+		entry, lookupErr := index.NewClient(n.Router).Lookup(ctx, core.Fingerprint(member.Fingerprint))
+		replicas = entry.Replicas
+		return errors.Join(err, lookupErr)
+	})
+	if err != nil || len(replicas) < 3 {
+		return
+	}
+	failedNodes := core.ListNodes(replicas[:2])
+	failed := []*instance{s.findInstance(failedNodes[0]), s.findInstance(failedNodes[1])}
+	runOnEach(failed, (*instance).cutPower)
+	start := time.Now()
+	_ = s.shuffleOthers(failed...)[0].callNodeWithTimeout(context.Background(), treeTimeout, func(ctx context.Context, n *node.Node) error {
+		if err := saveTree(ctx, n); err != nil {
+			return err
+		}
+		recordMark("tree saved beside two failed hosts")
+		defer scheduler.SwapProcess(scheduler.SwapProcess(nil))
+		for _, content := range listTreeContents(version) {
+			if !s.isDurable(content, start, failedNodes...) {
+				s.reportLoss("an acknowledged tree depends on one running machine: path %s, content %s", path, content)
+			}
+		}
+		return nil
+	})
+	runOnEach(failed, (*instance).startAfterDelay)
+	s.waitUntil("the cluster is ready", s.checkReadiness)
+	s.waitUntil("all shards have their voters", func() error { return s.checkVoters(6) })
 }
 
 // checkSharedRoot deletes a tree whose root is also the first leaf of another. The evidence from a read of its link must
