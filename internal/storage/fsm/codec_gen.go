@@ -408,13 +408,14 @@ func (z *Proposal) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z PruneRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *PruneRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.ResultFloor)
 	o = msgp.AppendUint64(o, z.ExpiryFloor)
 	o = msgp.AppendBool(o, z.KeepsGaps)
+	o = msgp.AppendUint64(o, z.ResultStart)
 	return
 }
 
@@ -451,6 +452,14 @@ func (z *PruneRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ResultStart, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ResultStart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -464,8 +473,8 @@ func (z *PruneRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z PruneRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+func (z *PruneRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

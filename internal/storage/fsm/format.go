@@ -93,6 +93,8 @@ type PruneRequest struct {
 	ExpiryFloor uint64
 	// KeepsGaps is always set for the release of core.Version4, which alone reads it.
 	KeepsGaps bool
+	// ResultStart spares the results below it, of which the leader has found none. It is zero before core.Version5.
+	ResultStart uint64
 }
 
 type outboxAcknowledgement struct {

@@ -15,6 +15,9 @@ import (
 // ExpiryPeriod is the width of a partition of expiringResultTable, in milliseconds.
 const ExpiryPeriod = 10_000
 
+// maxPrunedSpanCount exceeds the epochs between two prunings of a busy shard.
+const maxPrunedSpanCount = 32
+
 // applyOnce implements safety rules 2, 3 and 11. A command either finds its result, or is refused
 // permanently, or runs and records its result unless its rows imply that.
 func (t *Transaction) applyOnce(command *routing.Operation) routing.Result {
@@ -95,16 +98,29 @@ func NewPruneCommand(kind shard.Kind) Command[PruneRequest, codec.Empty] {
 	return NewCommand[PruneRequest, codec.Empty](kind, codePrune)
 }
 
-// listSpans omits gaps, to which later commands may add results.
-func (p *PruneRequest) listSpans(kind shard.Kind, gaps []expiryGap) []Span {
-	makeSpan := func(table Table, start, end uint64) Span {
-		lower, upper := Row{Table: table, Partition: start}, Row{Table: table, Partition: end}
-		return Span{lower.appendBound(nil, kind), upper.appendBound(nil, kind)}
+func makePartitionSpan(kind shard.Kind, table Table, start, end uint64) Span {
+	lower, upper := Row{Table: table, Partition: start}, Row{Table: table, Partition: end}
+	return Span{lower.appendBound(nil, kind), upper.appendBound(nil, kind)}
+}
+
+// listResultSpans has the shard's own part of each partition, if there are few. A scan of a wider span seeks once for each
+// range tombstone of the node's other shards.
+func (p *PruneRequest) listResultSpans(descriptor *shard.Descriptor) (spans []Span) {
+	if p.ResultFloor > p.ResultStart+maxPrunedSpanCount {
+		return []Span{makePartitionSpan(descriptor.Kind, resultTable, p.ResultStart, p.ResultFloor)}
 	}
-	spans, start := []Span{makeSpan(resultTable, 0, p.ResultFloor)}, uint64(0)
+	for partition := p.ResultStart; partition < p.ResultFloor; partition++ {
+		spans = append(spans, GetSpan(descriptor, resultTable, partition))
+	}
+	return spans
+}
+
+// listExpiredSpans omits gaps, to which later commands may add results.
+func (p *PruneRequest) listExpiredSpans(kind shard.Kind, gaps []expiryGap) (spans []Span) {
+	start := uint64(0)
 	for _, gap := range append(slices.Clip(gaps), expiryGap{Start: p.ExpiryFloor}) {
 		if end := min(gap.Start, p.ExpiryFloor); start < end {
-			spans = append(spans, makeSpan(expiringResultTable, start, end))
+			spans = append(spans, makePartitionSpan(kind, expiringResultTable, start, end))
 		}
 		start = gap.End
 	}
@@ -116,18 +132,24 @@ func applyPrune(tx *Transaction, _ shard.Key, prune *PruneRequest) (codec.Empty,
 	tx.state.ResultFloor = max(tx.state.ResultFloor, prune.ResultFloor)
 	tx.raiseExpiryFloor(prune)
 	tx.state.Floor = max(tx.state.Floor, core.Epoch(prune.ResultFloor))
-	for _, bounds := range prune.listSpans(tx.descriptor.Kind, tx.state.ExpiryGaps) {
+	for _, bounds := range slices.Concat(prune.listResultSpans(tx.descriptor), prune.listExpiredSpans(tx.descriptor.Kind, tx.state.ExpiryGaps)) {
 		tx.deleteRows(bounds)
 	}
 	return codec.Empty{}, nil
 }
 
-// MatchesResults reports whether the request would remove a result of the shard of reader.
-func (p *PruneRequest) MatchesResults(reader *Reader) bool {
-	for _, bounds := range p.listSpans(reader.descriptor.Kind, nil) {
-		for range reader.scanRaw(bounds) {
-			return true
-		}
+// FindFirstResult returns the lowest epoch below ResultFloor of which the shard of reader has a result, or else ResultFloor.
+func (p *PruneRequest) FindFirstResult(reader *Reader) uint64 {
+	for key := range reader.scanRaw(makePartitionSpan(reader.descriptor.Kind, resultTable, 0, p.ResultFloor)) {
+		return parseRow(key).Partition
+	}
+	return p.ResultFloor
+}
+
+// HasExpiredResults reports whether the request would remove a result with an idempotency key from the shard of reader.
+func (p *PruneRequest) HasExpiredResults(reader *Reader) bool {
+	for range reader.scanRaw(makePartitionSpan(reader.descriptor.Kind, expiringResultTable, 0, p.ExpiryFloor)) {
+		return true
 	}
 	return false
 }

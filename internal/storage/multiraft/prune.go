@@ -22,26 +22,22 @@ func pruneResults(ctx context.Context, leader *Leader) {
 			ResultFloor: max(uint64(epochs.Now()), retainedEpochs) - retainedEpochs,
 			ExpiryFloor: uint64(now / fsm.ExpiryPeriod), KeepsGaps: true,
 		}
-		isNeeded, err := leader.hasPrunableResults(prune)
-		if getFloorLimit := leader.replica.machine.GetFloorLimit; isNeeded && getFloorLimit != nil {
+		var firstResult uint64
+		var hasExpired bool
+		err = leader.Read(func(reader *fsm.Reader) {
+			firstResult, hasExpired = prune.FindFirstResult(reader), prune.HasExpiredResults(reader)
+		})
+		isNeeded := func() bool { return err == nil && (firstResult < prune.ResultFloor || hasExpired) }
+		if getFloorLimit := leader.replica.machine.GetFloorLimit; isNeeded() && getFloorLimit != nil {
 			prune.ResultFloor = min(prune.ResultFloor, uint64(getFloorLimit(ctx)))
-			isNeeded, err = leader.hasPrunableResults(prune)
 		}
-		if err == nil && isNeeded {
-			_, err = fsm.NewPruneCommand(
-				kind,
-			).Call(
-				routing.WithMaxDelay(ctx, leader.GetGatheringDelay()),
-				store.config.Router,
-				fsm.Header{Key: leader.GetStatus().Descriptor.Start},
-				prune,
-			)
+		if store.endpoint.Versions().IsActive(core.Version5) {
+			prune.ResultStart = firstResult // The next pass finds a result that is recorded below it meanwhile.
+		}
+		if isNeeded() {
+			_, err = fsm.NewPruneCommand(kind).Call(routing.WithMaxDelay(ctx, leader.GetGatheringDelay()), store.config.Router,
+				fsm.Header{Key: leader.GetStatus().Descriptor.Start}, prune)
 		}
 		leader.LogFailure(ctx, "prune results", err)
 	}
-}
-
-func (l *Leader) hasPrunableResults(prune *fsm.PruneRequest) (hasMatch bool, err error) {
-	err = l.Read(func(reader *fsm.Reader) { hasMatch = prune.MatchesResults(reader) })
-	return hasMatch, err
 }
