@@ -50,6 +50,8 @@ type logWriter struct {
 	batchCount   atomic.Int64
 	// valueBuffer is reused by all batches. It belongs to the goroutine of runWriteLoop.
 	valueBuffer []byte
+	// storageMu covers each append to a replica's storage, which may shorten that log.
+	storageMu sync.RWMutex
 
 	mu        sync.Mutex
 	queue     []*logWrite
@@ -170,13 +172,30 @@ func (w *logWriter) persistWrites(writes []*logWrite) error {
 			close(write.flushed)
 			continue
 		}
-		if err := write.replica.storage.Append(write.entries); err != nil {
+		if err := write.replica.appendDurableEntries(write.entries); err != nil {
 			return err
 		}
 		w.store.sendMessages(write.remote...)
 		write.replica.updateInbox(func(queued *inbox) { queued.writes = append(queued.writes, write) })
 	}
 	return nil
+}
+
+func (r *replica) appendDurableEntries(entries []*raftpb.Entry) error {
+	r.store.writer.storageMu.Lock()
+	defer r.store.writer.storageMu.Unlock()
+	return r.storage.Append(entries)
+}
+
+// listUnappliedEntries returns the durable entries after the applied index.
+func (r *replica) listUnappliedEntries() ([]*raftpb.Entry, error) {
+	r.store.writer.storageMu.RLock()
+	defer r.store.writer.storageMu.RUnlock()
+	lastIndex, _ := r.storage.LastIndex()
+	if lastIndex <= r.state.Applied.Index {
+		return nil, nil
+	}
+	return r.storage.Entries(r.state.Applied.Index+1, lastIndex+1, math.MaxUint64)
 }
 
 // estimateBatchBytes lets the batch of writes be allocated once. Pebble would double it from 1 KiB.

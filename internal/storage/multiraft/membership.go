@@ -3,7 +3,6 @@ package multiraft
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -192,11 +191,7 @@ func (r *replica) listPendingDescriptors() (pending []shard.Descriptor) {
 
 // listPendingChanges returns the membership changes in the durable log that are not applied yet.
 func (r *replica) listPendingChanges() (pending []replicaChange) {
-	lastIndex, _ := r.storage.LastIndex()
-	if lastIndex <= r.state.Applied.Index {
-		return nil
-	}
-	entries, _ := r.storage.Entries(r.state.Applied.Index+1, lastIndex+1, math.MaxUint64)
+	entries, _ := r.listUnappliedEntries()
 	for _, raftEntry := range entries {
 		if !isConfChange(raftEntry) {
 			continue

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -79,19 +78,17 @@ func (s *Store) retainRows(tx *fsm.StoreWrite, r *replica, kept ...shard.Descrip
 	retained := newRemnant(&r.state, reader)
 	tx.RecordError(reader.Err())
 	// An acknowledged command is not applied until the replica learns of its commit.
-	if lastIndex, _ := r.storage.LastIndex(); lastIndex > r.state.Applied.Index {
-		entries, err := r.storage.Entries(r.state.Applied.Index+1, lastIndex+1, math.MaxUint64)
-		tx.RecordError(err)
-		for _, raftEntry := range entries {
-			effect := classifyEntry(raftEntry)
-			if effect == ChangesRange || effect == ForcesRecovery {
-				break
-			}
-			if effect == ChangesRows {
-				retained.Proposals = append(retained.Proposals, raftEntry.GetData())
-			}
-			retained.Last = shard.Position{Term: raftEntry.GetTerm(), Index: raftEntry.GetIndex()}
+	entries, err := r.listUnappliedEntries()
+	tx.RecordError(err)
+	for _, raftEntry := range entries {
+		effect := classifyEntry(raftEntry)
+		if effect == ChangesRange || effect == ForcesRecovery {
+			break
 		}
+		if effect == ChangesRows {
+			retained.Proposals = append(retained.Proposals, raftEntry.GetData())
+		}
+		retained.Last = shard.Position{Term: raftEntry.GetTerm(), Index: raftEntry.GetIndex()}
 	}
 	s.saveRemnant(tx, retained, kept...)
 }
