@@ -208,12 +208,12 @@ func (l *fleetLoad) newStep(c *lifecycle, class string, act action) operation {
 	if class == "delete" {
 		o.file.size = 0
 	}
-	o.action = func(ctx context.Context, r *run, f file) error {
+	o.action = func(ctx context.Context, r *run, _ file) error {
 		defer c.isBusy.Store(false)
 		if time.Now().After(l.deadline) {
 			return errOverrun
 		}
-		return act(ctx, r, f)
+		return act(ctx, r, c.file)
 	}
 	return o
 }

@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,4 +69,28 @@ func TestLedgerRevealsLostChangedAndResurrectedFiles(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("saved 1 2\n"), 0o666))
 	_, err = verifyLedger()
 	require.ErrorContains(t, err, "line 1 of "+path)
+}
+
+func TestLedgerOfAFleetEndsWithTheDeleteOfEachFile(t *testing.T) {
+	cluster, urls := nativetest.Start(t)
+	config := client.Config{Endpoints: urls, Token: cluster.RootToken.FormatBearer()}
+	remote, err := client.New(config)
+	require.NoError(t, err)
+	defer remote.Close()
+	r := newRun(NewNativeStore(remote, config, "bench"), "", Parameters{
+		LedgerPath: filepath.Join(t.TempDir(), "ledger"), ContentKey: "key", KeepsFiles: true,
+		Count: 10, ProjectCount: 10, Size: 100, Duration: time.Hour,
+	})
+	load := &fleetLoad{run: r, fleetMix: fleetSmallMix, native: r.store.(nativeStore), deadline: time.Now().Add(time.Hour)}
+	require.NoError(t, r.withFleetPaths(func() error {
+		err := r.performOperation(t.Context(), load.startLifecycle(0))
+		for err == nil && len(load.live) > 0 {
+			o, _ := load.advanceLifecycle()
+			err = r.performOperation(t.Context(), o)
+		}
+		return err
+	}))
+	states, err := readLedger(r.LedgerPath)
+	require.NoError(t, err)
+	require.Equal(t, []string{deletedState}, slices.Collect(maps.Values(states)))
 }
