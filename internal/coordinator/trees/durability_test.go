@@ -114,7 +114,7 @@ func TestSavesUsuallySkipTheProbesWhileHostsKeepFailing(t *testing.T) {
 			return countProbes(t) > before
 		}
 		time.Sleep(2 * time.Minute) // The balancer adds the voters.
-		for position := range 40 { // The contents of one request would share their hosts.
+		for position := range 40 {  // The contents of one request would share their hosts.
 			files[fmt.Sprint(position)] = fmt.Sprint("file ", position)
 			saveTree()
 		}
