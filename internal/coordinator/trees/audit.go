@@ -53,7 +53,7 @@ func (c *Coordinator) CompareLists(
 		if err != nil {
 			continue
 		}
-		children, targets := listChildren(node), targetsByNode[position]
+		children, targets := listChildren(node, node.ListContents()), targetsByNode[position]
 		missing, surplus := subtractTargets(children, targets), subtractTargets(targets, children)
 		if len(missing)+len(surplus) > 0 {
 			differences = append(differences, ListDifference{core.Fingerprint(node.Fingerprint), missing, surplus})

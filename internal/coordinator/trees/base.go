@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -87,6 +88,13 @@ func (b *baseIndex) loadFiles(ctx context.Context) error {
 	}
 	slices.SortFunc(leaves, func(a, b tree.Summary) int { return tree.ComparePaths(a.FirstPath, b.FirstPath) })
 	nodes, errs := b.nodes.loadEach(ctx, leaves)
+	fileCount := len(b.files)
+	for _, leaf := range leaves {
+		fileCount += int(leaf.FileCount)
+	}
+	rootFiles := b.files
+	b.files = make(map[tree.Content]bool, fileCount)
+	maps.Copy(b.files, rootFiles)
 	for position, leaf := range nodes {
 		if b.recordError(errs[position]); errs[position] == nil {
 			b.addFiles(leaf)

@@ -26,7 +26,7 @@ func (c *Coordinator) RestageNodes(ctx context.Context, nodes []core.Fingerprint
 		for _, node := range loaded {
 			if node != nil {
 				hold := namespace.Hold{Target: newSubtreeTarget(node.Fingerprint)}
-				items = append(items, namespace.StagedItem{Hold: hold, List: namespace.NewListID(), Children: listChildren(node)})
+				items = append(items, namespace.StagedItem{Hold: hold, List: namespace.NewListID(), Children: listChildren(node, node.ListContents())})
 			}
 		}
 		if stagedCount += len(items); len(items) > 0 {

@@ -32,9 +32,12 @@ type staging struct {
 	bodyOrder []tree.Content
 
 	nodes []*stagedNode
-	// known has the evidence for the contents, and for the subtrees with a child list.
+	// baseFiles has files of the base, which the request may name. baseEvidence is nil, or holds for all of the base.
+	baseFiles    map[tree.Content]bool
+	baseEvidence *evidence
+	// known has the evidence for the other contents, and for the subtrees with a child list.
 	known map[namespace.Target]evidence
-	// isAllowed has what the request may name without MayLink, and isHeld what needs no further hold.
+	// isAllowed has what else the request may name without MayLink, and isHeld what needs no further hold.
 	isAllowed, isHeld map[namespace.Target]bool
 	// summaries has the verified summary of each subtree that a node can name.
 	summaries map[tree.Fingerprint]tree.Summary
@@ -112,11 +115,10 @@ func (s *staging) searchLease(ctx context.Context, children []tree.Summary) erro
 	if err := base.loadFiles(ctx); err != nil {
 		return err
 	}
+	s.baseFiles = base.files
 	for _, node := range s.nodes {
 		for _, file := range node.files {
-			if base.files[file] {
-				inBase = append(inBase, newFileTarget(file))
-			} else if s.bodies[file] == nil {
+			if !base.files[file] && s.bodies[file] == nil {
 				targets = append(targets, newFileTarget(file))
 			}
 		}
@@ -127,9 +129,12 @@ func (s *staging) searchLease(ctx context.Context, children []tree.Summary) erro
 		return err
 	}
 	s.current = holds.Lease
+	if s.Base != nil && s.Base.File.Tree.Mark.GetGeneration() == s.generation {
+		s.baseEvidence = &evidence{epoch: holds.Epoch, mark: s.Base.File.Tree.Mark}
+	}
 	for _, target := range inBase {
-		if s.isAllowed[target] = true; s.Base.File.Tree.Mark.GetGeneration() == s.generation {
-			s.known[target] = evidence{epoch: holds.Epoch, mark: s.Base.File.Tree.Mark}
+		if s.isAllowed[target] = true; s.baseEvidence != nil {
+			s.known[target] = *s.baseEvidence
 		}
 	}
 	for position, state := range holds.States {
@@ -165,18 +170,30 @@ func (s *staging) searchIndex(ctx context.Context, children []tree.Summary) erro
 // isMostlyKnown reports whether the lease has evidence for most children of node. Its subtree is then probably new, and a
 // surplus list would cost less than the lookups of all such nodes.
 func (s *staging) isMostlyKnown(node *stagedNode) bool {
-	children := listChildren(node.Node)
+	children := listChildren(node.Node, node.files)
 	childCount := len(children)
 	return 2*len(slices.DeleteFunc(children, s.isKnown)) < childCount
 }
 
+func (s *staging) isBaseFile(target namespace.Target) bool {
+	return !target.IsSubtree && s.baseFiles[tree.Content{Fingerprint: tree.Fingerprint(target.Fingerprint), Size: target.Size}]
+}
+
+func (s *staging) findEvidence(target namespace.Target) (_ evidence, exists bool) {
+	found, exists := s.known[target]
+	if !exists && s.baseEvidence != nil && s.isBaseFile(target) {
+		return *s.baseEvidence, true
+	}
+	return found, exists
+}
+
 func (s *staging) isKnown(target namespace.Target) bool {
-	_, exists := s.known[target]
+	_, exists := s.findEvidence(target)
 	return exists
 }
 
 func (s *staging) mayName(target namespace.Target) bool {
-	return s.request.MayLink || s.isAllowed[target]
+	return s.request.MayLink || s.isAllowed[target] || s.isBaseFile(target)
 }
 
 func (s *staging) isAvailable(target namespace.Target) bool {
@@ -266,7 +283,7 @@ func (s *staging) selectCompleteNodes() error {
 	for _, node := range s.nodes {
 		if node.isComplete = true; !s.isReusable(node) {
 			node.needsList = true
-			sizes := map[tree.Fingerprint]int64{}
+			sizes := make(map[tree.Fingerprint]int64, len(node.files))
 			for _, file := range node.files {
 				if sizes[file.Fingerprint] = file.Size; s.bodies[file] == nil && !s.isKnown(newFileTarget(file)) {
 					if node.isComplete = false; !isMissingFile[file] {
@@ -322,8 +339,10 @@ func (s *staging) storeBodies(ctx context.Context) (heldFiles []tree.Content, _ 
 	}
 	for _, node := range s.nodes {
 		for _, file := range node.files {
-			if isNamed[file] = true; node.isComplete {
-				addBody(file, s.bodies[file])
+			if body := s.bodies[file]; body != nil {
+				if isNamed[file] = true; node.isComplete {
+					addBody(file, body)
+				}
 			}
 		}
 		if node.isComplete {
@@ -379,9 +398,10 @@ func (s *staging) sendItems(ctx context.Context, heldFiles []tree.Content) error
 		case !node.needsList:
 			addItem(node.target)
 		default:
-			children, combined := listChildren(node.Node), neutralEvidence
+			children, combined := listChildren(node.Node, node.files), neutralEvidence
 			for _, child := range children {
-				combined = combined.combine(s.known[child])
+				found, _ := s.findEvidence(child)
+				combined = combined.combine(found)
 			}
 			s.known[node.target] = combined
 			item := addItem(node.target)
@@ -398,10 +418,13 @@ func (s *staging) sendItems(ctx context.Context, heldFiles []tree.Content) error
 	return nil
 }
 
-// listChildren returns the targets of the child list of node.
-func listChildren(node *tree.Node) []namespace.Target {
-	children := append([]namespace.Target{newFileTarget(getNodeContent(&node.Summary))},
-		batching.Map(node.ListContents(), newFileTarget)...)
+// listChildren returns the targets of the child list of node, whose ListContents is files.
+func listChildren(node *tree.Node, files []tree.Content) []namespace.Target {
+	children := make([]namespace.Target, 0, 1+len(files)+len(node.Children))
+	children = append(children, newFileTarget(getNodeContent(&node.Summary)))
+	for _, file := range files {
+		children = append(children, newFileTarget(file))
+	}
 	for index := range node.Children {
 		children = append(children, newSubtreeTarget(node.Children[index].Fingerprint))
 	}
