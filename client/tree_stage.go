@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -50,8 +51,8 @@ type stager struct {
 	isChanged   map[string]bool
 	basePaths   map[Fingerprint]string
 	hasNewTimes bool
-	// getContents returns an entry for each file and node by its hexadecimal SHA-256.
-	getContents func() map[string]*TreeEntry
+	// getContents returns an entry for each file and node.
+	getContents func() map[Fingerprint]*TreeEntry
 
 	largeFileSlots *semaphore.Weighted
 	// uploads maps a Fingerprint to the function that uploads its large file once.
@@ -97,17 +98,27 @@ func (s *treeSave) describeTimes() *TreeEntry {
 	return &TreeEntry{Fingerprint: s.root.Times, Size: int64(len(s.timesData))}
 }
 
-func (s *treeSave) indexContents() map[string]*TreeEntry {
-	contents := map[string]*TreeEntry{s.root.Times.String(): s.describeTimes()}
+func (s *treeSave) indexContents() map[Fingerprint]*TreeEntry {
+	contents := make(map[Fingerprint]*TreeEntry, len(s.nodes)+len(s.source.Entries))
+	contents[s.root.Times] = s.describeTimes()
 	for fingerprint, node := range s.nodes {
-		contents[fingerprint.String()] = &TreeEntry{Fingerprint: fingerprint, Size: node.NodeSize}
+		contents[fingerprint] = &TreeEntry{Fingerprint: fingerprint, Size: node.NodeSize}
 	}
 	for index := range s.source.Entries {
 		if entry := &s.source.Entries[index]; entry.Size > 0 {
-			contents[entry.Fingerprint.String()] = entry
+			contents[entry.Fingerprint] = entry
 		}
 	}
 	return contents
+}
+
+// findContent returns the entry of the file or node with a hexadecimal SHA-256, or nil.
+func (s *stager) findContent(sha256 string) *TreeEntry {
+	decoded, err := hex.DecodeString(sha256)
+	if err != nil || len(decoded) != len(Fingerprint{}) {
+		return nil
+	}
+	return s.getContents()[Fingerprint(decoded)]
 }
 
 // stagedFile is a file that a request must account for.
@@ -228,12 +239,13 @@ func (s *stager) stageUntilComplete(ctx context.Context, request stageRequest) e
 
 // buildFollowUp returns the request that answers missing. It keeps the files of previous that its nodes name.
 func (s *stager) buildFollowUp(previous stageRequest, missing wire.MissingContent) (stageRequest, error) {
-	next, contents := stageRequest{files: map[Fingerprint]*stagedFile{}, key: previous.key}, s.getContents()
+	next := stageRequest{files: map[Fingerprint]*stagedFile{}, key: previous.key}
 	for _, sha256 := range slices.Compact(slices.Sorted(slices.Values(missing.Nodes))) {
-		if contents[sha256] == nil || s.nodes[contents[sha256].Fingerprint] == nil {
+		entry := s.findContent(sha256)
+		if entry == nil || s.nodes[entry.Fingerprint] == nil {
 			return next, fmt.Errorf("the cluster asks for the node %.64q, which the tree lacks", sha256)
 		}
-		node := s.nodes[contents[sha256].Fingerprint]
+		node := s.nodes[entry.Fingerprint]
 		next.nodes = append(next.nodes, node)
 		for _, content := range node.ListContents() {
 			if file := previous.files[content.Fingerprint]; file != nil {
@@ -245,7 +257,7 @@ func (s *stager) buildFollowUp(previous stageRequest, missing wire.MissingConten
 		return cmp.Or(cmp.Compare(a.Level, b.Level), tree.ComparePaths(a.FirstPath, b.FirstPath))
 	})
 	for _, sha256 := range missing.Files {
-		entry := contents[sha256]
+		entry := s.findContent(sha256)
 		if entry == nil {
 			return next, fmt.Errorf("the cluster asks for the file %.64q, which the tree lacks", sha256)
 		}

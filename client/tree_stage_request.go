@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core/tree"
@@ -21,10 +22,11 @@ var getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
 	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false))
 })
 
-// pendingItem is a wire.TreeItem that is not in memory yet.
+// pendingItem is a wire.TreeItem that is not in memory until build has returned it.
 type pendingItem struct {
-	cost   stageCost
-	encode func() (wire.TreeItem, error)
+	cost  stageCost
+	build func() (wire.TreeItem, error)
+	item  wire.TreeItem
 }
 
 func divideItems(items []pendingItem) [][]pendingItem {
@@ -36,42 +38,46 @@ func (s *stager) sendStageRequest(ctx context.Context, request stageRequest) (mi
 	files := slices.SortedFunc(maps.Values(request.files), func(a, b *stagedFile) int {
 		return tree.ComparePaths(a.Path, b.Path) // Neighbors compress better.
 	})
+	isUploaded := func(file *stagedFile) bool { return file.isLarge() && file.isMissing }
+	uploaded := slices.DeleteFunc(slices.Clone(files), func(file *stagedFile) bool { return !isUploaded(file) })
+	files = slices.DeleteFunc(files, isUploaded)
+	ctx, cancel := context.WithCancel(ctx)
+	var uploads errgroup.Group
+	defer uploads.Wait() //nolint:errcheck // It has been checked, or follows another error.
+	defer cancel()
+	uploads.Go(func() error { return runParallel(ctx, s.options.Parallelism, uploaded, s.uploadOnce) })
 	large := slices.DeleteFunc(slices.Clone(files), func(file *stagedFile) bool { return !file.isLarge() })
-	if err := runParallel(ctx, s.options.Parallelism, large, s.prepareLargeFile); err != nil {
+	if err := runParallel(ctx, s.options.Parallelism, large, s.proveLargeFile); err != nil {
 		return missing, err
 	}
-	files = slices.DeleteFunc(files, func(file *stagedFile) bool { return file.isLarge() && file.isMissing })
 	// A file that is too short for a proof waits for the next request, unless there would be none.
 	sendsShortFiles := !s.canLink && !slices.ContainsFunc(files, func(file *stagedFile) bool {
 		return !file.isMissing && file.Size >= wire.MinProofSize && s.basePaths[file.Fingerprint] == ""
 	})
 	var bodies, others []pendingItem
 	for _, file := range files {
-		encode := func() (wire.TreeItem, error) { return s.buildItem(ctx, file) }
+		build := func() (wire.TreeItem, error) { return s.buildItem(ctx, file) }
 		if file.isMissing = file.isMissing || sendsShortFiles && s.basePaths[file.Fingerprint] == ""; file.isMissing {
-			bodies = append(bodies, pendingItem{s.estimateFileCost(file, false), encode})
+			bodies = append(bodies, pendingItem{cost: s.estimateFileCost(file, false), build: build})
 		} else {
-			others = append(others, pendingItem{s.estimateFileCost(file, false), encode})
+			others = append(others, pendingItem{cost: s.estimateFileCost(file, false), build: build})
 		}
 	}
 	for _, node := range request.nodes {
-		encode := func() (wire.TreeItem, error) { return wire.TreeItem{Node: node.Data}, nil }
-		others = append(others, pendingItem{stageCost{itemOverhead + node.NodeSize, 1}, encode})
+		build := func() (wire.TreeItem, error) { return wire.TreeItem{Node: node.Data}, nil }
+		others = append(others, pendingItem{cost: stageCost{itemOverhead + node.NodeSize, 1}, build: build})
 	}
 	parts := divideItems(slices.Concat(bodies, others))
 	if len(parts) > 1 { // A proof counts only in the request of its node.
 		parts = slices.Concat(divideItems(bodies), divideItems(others))
 	}
 	for _, part := range parts {
-		var body []byte
-		for _, pending := range part {
-			item, err := pending.encode()
-			if err != nil {
-				return missing, err
-			}
-			if item.Node != nil || item.Data != nil || item.Proof != nil || item.BasePath != "" || s.canLink {
-				body, _ = item.MarshalMsg(body) // never fails for this type
-			}
+		body, err := s.encodeItems(ctx, part)
+		if err == nil {
+			err = uploads.Wait()
+		}
+		if err != nil {
+			return missing, err
 		}
 		answer, err := s.postItems(ctx, request.key, body)
 		if err != nil {
@@ -79,7 +85,37 @@ func (s *stager) sendStageRequest(ctx context.Context, request stageRequest) (mi
 		}
 		missing.Files, missing.Nodes = append(missing.Files, answer.Files...), append(missing.Nodes, answer.Nodes...)
 	}
-	return missing, nil
+	return missing, uploads.Wait()
+}
+
+// encodeItems reads the files of part in parallel, and returns the compressed body of its request. That is nil if no item
+// needs to be sent.
+func (s *stager) encodeItems(ctx context.Context, part []pendingItem) ([]byte, error) {
+	const runLength = 64
+	err := runParallel(ctx, s.options.Parallelism, slices.Collect(slices.Chunk(part, runLength)), func(_ context.Context, run []pendingItem) (err error) {
+		for index := 0; index < len(run) && err == nil; index++ {
+			run[index].item, err = run[index].build()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	size := 0
+	for index := range part {
+		size += part[index].item.Msgsize()
+	}
+	body := make([]byte, 0, size)
+	for index := range part {
+		if item := &part[index].item; item.Node != nil || item.Data != nil || item.Proof != nil || item.BasePath != "" || s.canLink {
+			body, _ = item.MarshalMsg(body) // never fails for this type
+		}
+	}
+	encoder, err := getEncoder()
+	if err != nil || len(body) == 0 {
+		return nil, err
+	}
+	return encoder.EncodeAll(body, nil), nil
 }
 
 // buildItem reads a small file only if the request needs its bytes or its proof.
@@ -111,16 +147,15 @@ func (s *stager) countSent(size int64) {
 }
 
 func (s *stager) postItems(ctx context.Context, key Fingerprint, body []byte) (missing wire.MissingContent, _ error) {
-	encoder, err := getEncoder()
-	if err != nil || len(body) == 0 {
-		return missing, err
+	if body == nil {
+		return missing, nil
 	}
 	call := &request{
-		method: http.MethodPost, route: wire.StageRoute, data: encoder.EncodeAll(body, nil),
+		method: http.MethodPost, route: wire.StageRoute, data: body,
 		header: http.Header{"Content-Type": {wire.PackedContentType}, "Content-Encoding": {wire.ZstdEncoding}},
 		isLong: true, mayWait: true, isStateless: true, checkReply: checkJSON, firstEndpoint: s.client.selectEndpointByKey(key),
 	}
-	err = s.client.exchangeJSON(ctx, call, &missing)
+	err := s.client.exchangeJSON(ctx, call, &missing)
 	return missing, err
 }
 
@@ -146,14 +181,16 @@ func (f *stagedFile) acceptHash(computed contentHash) error {
 	return nil
 }
 
-// prepareLargeFile uploads file if it is missing, and otherwise computes the proof that it needs.
-func (s *stager) prepareLargeFile(ctx context.Context, file *stagedFile) error {
-	if file.isMissing {
-		upload, _ := s.uploads.LoadOrStore(file.Fingerprint, sync.OnceValue(func() error {
-			return s.useLargeFile(ctx, file, s.uploadLargeFile)
-		}))
-		return upload.(func() error)()
-	}
+// uploadOnce uploads a large file, unless another request of the save has.
+func (s *stager) uploadOnce(ctx context.Context, file *stagedFile) error {
+	upload, _ := s.uploads.LoadOrStore(file.Fingerprint, sync.OnceValue(func() error {
+		return s.useLargeFile(ctx, file, s.uploadLargeFile)
+	}))
+	return upload.(func() error)()
+}
+
+// proveLargeFile computes the proof of file, if it needs one.
+func (s *stager) proveLargeFile(ctx context.Context, file *stagedFile) error {
 	if file.proof == nil {
 		file.proof = s.source.Proofs[file.Fingerprint]
 	}
