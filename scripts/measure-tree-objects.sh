@@ -88,7 +88,9 @@ measure_saves() {
   change_scattered
   version=3 base=2 measure_row "$1: 3% scattered" 1 1 "$2"
   change_clustered
-  version=4 base=3 measure_row "$1: 3% clustered" 1 1 "$2"
+  version=3a base=3 measure_row "$1: 3% clustered" 1 1 "$2"
+  change_scattered # The first may include background work for the first save.
+  version=4 base=3a measure_row "$1: scattered again" 1 1 "$2"
 }
 
 # measure_reads LABEL COUNT COMMAND
