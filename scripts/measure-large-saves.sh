@@ -9,12 +9,14 @@
 # and for the servers the CPU time and the disk writes. Those omit conversions that start after the saves.
 # "multipart BYTES COUNT [CLIENTS]" uploads through S3 as `aws s3 cp` does, in parts of 8 MiB, ten at a time.
 # "chunked BYTES COUNT [CLIENTS]" pushes layers to the registry in chunks of 8 MiB. "end" is the mean time of an upload's last request.
+# "repeated CASE" times a second upload of the files of such a CASE, after the parts of the first have been reclaimed.
 # "cold-hash BYTES" evicts a file from the page cache, and prints the time of a save by its hash and the bytes that the nodes read.
 # "window BYTES COUNT BENCH_ARGUMENT..." saves files beside that load, and prints how long each had only two replicas.
 # "compressible DIRECTORY CASE" cuts the content of CASE from the files under DIRECTORY.
 # "profile FILE SECONDS CASE" also writes the merged CPU profile of the nodes in the first SECONDS of CASE, which needs go.
 #
 # BENCH is the load generator's binary, DATA_ROOT a directory on the disk to measure, and BASE_PORT the first port.
+# "repeated" needs RECLAIM_DELAY=0s.
 # Requires curl, jq and openssl.
 set -euo pipefail
 
@@ -39,7 +41,8 @@ start_dedupvol() {
   for number in $(seq "${NODES:-12}"); do
     port=$((base_port + 2 * (number - 1)))
     "$system" serve --data "$directory/node-$number" --host "node-$number" --secret-file "$directory/secret" \
-      --listen "127.0.0.1:$port" --peer-listen "127.0.0.1:$((port + 1))" --join "$first_peer" &>"$directory/node-$number.log" &
+      --listen "127.0.0.1:$port" --peer-listen "127.0.0.1:$((port + 1))" --join "$first_peer" \
+      ${RECLAIM_DELAY:+--reclaim-delay "$RECLAIM_DELAY" --epoch-interval 1s} &>"$directory/node-$number.log" &
     server_pids+=("$!") urls+=("http://127.0.0.1:$port")
   done
   curl "${wait_options[@]}" "${urls[0]}/-/healthy"
@@ -119,16 +122,19 @@ write_new_file() {
 # time_uploads FUNCTION BYTES COUNT [CLIENTS] calls FUNCTION with a URL and a new file, whose name is its SHA-256.
 # FUNCTION prints the seconds of its last request. With piece_size, the file is also split.
 time_uploads() {
-  local files index=0 file before start last_seconds
+  local files index=0 file before start last_seconds pause
   files=$(mktemp -d "$directory/files.XXXXXX")
   export -f write_new_file push_layer upload_parts
   seq "$3" | xargs -P 16 -I {} bash -ec 'write_new_file "$@"' write "$files/{}" "$2" "${corpus:-}"
   local paths=("$files"/*)
   [[ -z ${piece_size:-} ]] || printf '%s\n' "${paths[@]}" | xargs -P 16 -I {} split --bytes "$piece_size" --suffix-length 4 {} {}.
   sync -f "$files"
-  before=$(read_costs) start=$EPOCHREALTIME
-  last_seconds=$(for file in "${paths[@]}"; do echo "${urls[index++ % ${#urls[@]}]} $file"; done |
-    xargs -P "${4:-8}" -L 1 bash -o pipefail -ec '"$@"' upload "$1" | awk '{sum += $1} END {print sum / NR}')
+  for pause in 0 ${repeat_pause:-}; do
+    sleep "$pause"
+    before=$(read_costs) start=$EPOCHREALTIME
+    last_seconds=$(for file in "${paths[@]}"; do echo "${urls[(pause + index++) % ${#urls[@]}]} $file"; done |
+      xargs -P "${4:-8}" -L 1 bash -o pipefail -ec '"$@"' upload "$1" | awk '{sum += $1} END {print sum / NR}')
+  done
   echo "$before $(read_costs) $start $EPOCHREALTIME $last_seconds" | awk -v megabytes=$(($2 * $3 / 1000000)) '{
     printf "%d MB/s, %.2f ms/MB, %.2f written, end %.2f s\n",
       megabytes / ($6 - $5), ($3 - $1) * 10 / megabytes, ($4 - $2) / 1e6 / megabytes, $7}'
@@ -192,6 +198,7 @@ run_case() {
   registry) time_uploads push_layer "${@:2}" ;;
   chunked) piece_size=8M time_uploads push_layer "${@:2}" ;;
   multipart) piece_size=8M time_uploads upload_parts "${@:2}" ;;
+  repeated) repeat_pause=11 run_case "${@:2}" ;;
   cold-hash) time_cold_saves "$2" ;;
   window) measure_window "${@:2}" ;;
   compressible) corpus=$2 run_case "${@:3}" ;;

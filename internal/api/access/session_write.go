@@ -19,7 +19,7 @@ func (s *Session) Put(ctx context.Context, request volume.PutRequest) (volume.Sa
 	}
 	mayLink := s.HasGrant(auth.Link, request.Path)
 	if !mayLink {
-		request.MaySkipBody, request.PrefixHash = false, core.Fingerprint{}
+		request.MaySkipBody, request.PrefixHash, request.SourcePrefix = false, core.Fingerprint{}, ""
 	}
 	result, err := s.gate.volume.Put(ctx, request)
 	result.Deduplicated = result.Deduplicated && mayLink

@@ -66,7 +66,11 @@ func newHandler(cluster *nodetest.Cluster, volume access.Volume) http.Handler {
 }
 
 func startEndpoint(t *testing.T, protocol string) *fixture {
-	cluster := nodetest.Start(t, 3)
+	return startEndpointOfCluster(t, protocol, 3)
+}
+
+func startEndpointOfCluster(t *testing.T, protocol string, nodeCount int) *fixture {
+	cluster := nodetest.Start(t, nodeCount)
 	handler := newHandler(cluster, cluster.Nodes[0].Volume)
 	f := &fixture{
 		T: t, cluster: cluster, server: httptest.NewUnstartedServer(handler), receivedBytes: new(atomic.Int64),

@@ -99,15 +99,15 @@ func (c *call) resolveParts(open upload, list partList) ([]core.File, error) {
 	for index, part := range list.Parts {
 		storedIndex, exists := slices.BinarySearchFunc(stored.Files, open.getPartPath(part.PartNumber),
 			func(file core.File, path core.Path) int { return cmp.Compare(file.Path, path) })
-		if !exists || !hasETag(stored.Files[storedIndex], part.ETag) {
+		if !exists || !hasETag(volume.ResolvePart(stored.Files[storedIndex]), part.ETag) {
 			return nil, invalidPart.errorf("the upload has no part %d with the ETag %.80s", part.PartNumber, part.ETag)
 		}
-		file := stored.Files[storedIndex]
-		if file.Size < minPartSize && index < len(files)-1 {
+		size := volume.ResolvePart(stored.Files[storedIndex]).Size
+		if size < minPartSize && index < len(files)-1 {
 			return nil, entityTooSmall.errorf("part %d has %d bytes, but only the last part may have fewer than %d",
-				part.PartNumber, file.Size, minPartSize)
+				part.PartNumber, size, minPartSize)
 		}
-		files[index], totalSize = file, totalSize+file.Size
+		files[index], totalSize = stored.Files[storedIndex], totalSize+size
 	}
 	return files, c.verifyObjectSize(strconv.FormatInt(totalSize, 10))
 }
@@ -138,7 +138,7 @@ func (c *call) addObjectChecksum(attributes *core.Attributes, open upload, list 
 	for index, part := range list.Parts {
 		verified, listed := parts[index].Attributes.Metadata[algorithm.metadataKey], part.getChecksum(algorithm)
 		if verified == "" && (listed != "" || declaredAlgorithm != nil) {
-			if verified, err = c.computePartChecksum(parts[index], algorithm); err != nil {
+			if verified, err = c.computePartChecksum(open, parts[index], algorithm); err != nil {
 				return err
 			}
 		}
@@ -167,12 +167,17 @@ func (c *call) addObjectChecksum(attributes *core.Attributes, open upload, list 
 }
 
 // computePartChecksum reads a part that was uploaded without a checksum of algorithm.
-func (c *call) computePartChecksum(part core.File, algorithm *checksumAlgorithm) (string, error) {
-	_, body, err := c.session.Get(c.ctx, part.Path, func(current core.File) (volume.Range, error) {
-		if current.Fingerprint != part.Fingerprint {
+func (c *call) computePartChecksum(open upload, part core.File, algorithm *checksumAlgorithm) (string, error) {
+	path, fingerprint, selected := part.Path, part.Fingerprint, volume.Range{Length: part.Size}
+	if located, isRange := volume.ParsePartRange(part); isRange {
+		path, fingerprint = located.GetSourcePath(open.getSourcePrefix()), located.Source
+		selected = volume.Range{Offset: located.Offset, Length: located.Size}
+	}
+	_, body, err := c.session.Get(c.ctx, path, func(current core.File) (volume.Range, error) {
+		if current.Fingerprint != fingerprint {
 			return volume.Range{}, invalidPart.errorf("a part was replaced during the completion")
 		}
-		return volume.Range{Length: current.Size}, nil
+		return selected, nil
 	})
 	if err != nil {
 		return "", err
@@ -190,7 +195,7 @@ func combineChecksums(
 	if checksumType == fullObjectChecksum && algorithm.polynomial != 0 {
 		var crc []byte
 		for index, digest := range digests {
-			crc = algorithm.combineCRC(crc, digest, parts[index].Size)
+			crc = algorithm.combineCRC(crc, digest, volume.ResolvePart(parts[index]).Size)
 		}
 		return encodeChecksum(crc), ""
 	}

@@ -26,7 +26,7 @@ func (c *call) putObject() (err error) {
 	if c.request.Header[copySourceHeader] != nil {
 		return c.copyObject(target)
 	}
-	file, body, err := c.saveBody(target)
+	file, body, err := c.saveBody(target, "")
 	if err != nil {
 		return err
 	}
@@ -34,8 +34,9 @@ func (c *call) putObject() (err error) {
 	return nil
 }
 
-// saveBody saves the request body at target, or links stored content that has its declared SHA-256.
-func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
+// saveBody saves the request body at target, or links stored content that has its declared SHA-256. sourcePrefix is
+// that of volume.PutRequest.
+func (c *call) saveBody(target volume.Target, sourcePrefix core.Path) (core.File, *payload, error) {
 	if err := api.CheckBodyLength(c.request); err != nil {
 		return core.File{}, nil, err
 	}
@@ -47,7 +48,7 @@ func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
 	hasher := volume.NewMD5Hasher(c.ctx)
 	defer hasher.Release()
 	request := volume.PutRequest{
-		Target: target, Body: body, Size: body.size, Fingerprint: body.fingerprint,
+		Target: target, Body: body, Size: body.size, Fingerprint: body.fingerprint, SourcePrefix: sourcePrefix,
 		MaySkipBody: c.maySkipBody(body), GetMD5: hasher.GetMD5, MD5Writer: body.attachMD5Hasher(hasher),
 	}
 	if request.MaySkipBody { // There is no trailer, and nothing is saved unless the checksums are right.

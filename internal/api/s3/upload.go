@@ -22,9 +22,10 @@ import (
 //
 //	upload/BUCKET/KEY \x01 ID                        the marker: empty, with the object's attributes and the state
 //	parts/BUCKET/KEY \x01 ID \xfe part/NUMBER        a part
+//	parts/BUCKET/KEY \x01 ID \xfe source/SHA256      an earlier object, of which some parts are ranges
 //	parts/BUCKET/KEY \x01 ID \xfe whole/LIST_HASH    the concatenation of a list of parts
 //
-// An upload from disk format 2 has the last two under "data/ID/", where no quota counts them.
+// An upload from disk format 2 has all but the marker under "data/ID/", where no quota counts them.
 //
 // A marker is open, committed or completed (see commit.go), and an abort deletes an open one. Every change of
 // state is conditional on the marker's File.Ref, so of a concurrent completion and abort exactly one succeeds.
@@ -116,6 +117,8 @@ func formatFormat2DataPrefix(marker core.Path) core.Path {
 }
 
 func (u upload) getPartPrefix() core.Path { return u.getDataPrefix() + "part/" }
+
+func (u upload) getSourcePrefix() core.Path { return u.getDataPrefix() + "source/" }
 
 func (u upload) getPartPath(number int) core.Path {
 	return u.getPartPrefix() + core.Path(fmt.Sprintf("%05d", number))
@@ -264,7 +267,7 @@ func (c *call) uploadPart() error {
 			return summarizeFile(result.File), c.confirmOpen(open)
 		})
 	}
-	part, body, err := c.saveBody(target)
+	part, body, err := c.saveBody(target, open.getSourcePrefix())
 	if err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func (c *call) listParts() error {
 	}
 	for _, part := range listing.Files {
 		number, _ := strconv.Atoi(string(part.Path[len(prefix):])) // written by getPartPath
-		result.Parts = append(result.Parts, partEntry{number, part.Size, summarizeFile(part)})
+		result.Parts = append(result.Parts, partEntry{number, volume.ResolvePart(part).Size, summarizeFile(part)})
 		result.NextPartNumberMarker = number
 	}
 	result.IsTruncated = listing.Next != ""

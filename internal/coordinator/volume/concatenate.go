@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
 
@@ -18,10 +19,11 @@ const (
 	aliasLifetime    = 7 * 24 * time.Hour
 )
 
-// Concatenate saves the bytes of parts as one file. Once it has the claim, it finishes even if ctx ends: the retry of a
+// Concatenate saves the bytes of parts, which may be range parts, as one file.
+// Once it has the claim, it finishes even if ctx ends: the retry of a
 // request that a client or proxy has timed out then waits for that claim, and finds the alias.
 func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.File) (SaveResult, error) {
-	if len(parts) == 1 {
+	if len(parts) == 1 && ResolvePart(parts[0]).Size == parts[0].Size {
 		return v.Link(ctx, NewRelink(target, parts[0]))
 	}
 	if err := v.validateTarget(&target); err != nil {
@@ -29,7 +31,8 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 	}
 	listHash, size := sha256.New(), int64(0)
 	listHash.Write([]byte(aliasPrefix))
-	for _, part := range parts {
+	resolved := batching.Map(parts, ResolvePart)
+	for _, part := range resolved {
 		listHash.Write(part.Fingerprint[:])
 		size += part.Size
 	}
@@ -61,6 +64,9 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 	result, err := v.uploadClaimed(ctx, &request, handle)
 	if err == nil {
 		v.saveHint(ctx, aliasPath, map[string]string{aliasMetadataKey: result.File.Fingerprint.String()}, aliasLifetime)
+		if len(parts) > 1 {
+			v.recordRangeHints(ctx, result.File.Fingerprint, resolved)
+		}
 	}
 	return result, err
 }

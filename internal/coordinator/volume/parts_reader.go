@@ -2,7 +2,10 @@ package volume
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"hash"
 	"io"
 	"sync"
 
@@ -48,16 +51,44 @@ func (v *Volume) openParts(ctx context.Context, parts []core.File) *partsReader 
 			next := hedge.Outcome[io.ReadCloser]{Err: ctx.Err()}
 			if next.Err == nil {
 				// The blocks of a part are those of the whole only if it starts at a block boundary.
-				selected := Range{Length: part.Size, keepsFrames: hasMemory && offset%p.blockSize == 0}
-				next.Result, next.Err = v.openContent(ctx, part.Fingerprint, selected)
+				next.Result, next.Err = v.openPart(ctx, part, hasMemory && offset%p.blockSize == 0)
 			}
 			if p.opened <- next; next.Err != nil {
 				return
 			}
-			offset += part.Size
+			offset += ResolvePart(part).Size
 		}
 	}()
 	return p
+}
+
+func (v *Volume) openPart(ctx context.Context, part core.File, keepsFrames bool) (io.ReadCloser, error) {
+	located, isRange := ParsePartRange(part)
+	if !isRange {
+		return v.openContent(ctx, part.Fingerprint, Range{Length: part.Size, keepsFrames: keepsFrames})
+	}
+	body, err := v.openContent(ctx, located.Source, Range{Offset: located.Offset, Length: located.Size})
+	if err != nil {
+		return nil, err
+	}
+	return &rangePartReader{ReadCloser: body, located: located, digest: sha256.New()}, nil
+}
+
+// rangePartReader fails at its end unless the bytes have the part's fingerprint, so that a wrong hint cannot corrupt a file.
+type rangePartReader struct {
+	io.ReadCloser
+	located PartRange
+	digest  hash.Hash
+}
+
+func (r *rangePartReader) Read(destination []byte) (int, error) {
+	count, err := r.ReadCloser.Read(destination)
+	r.digest.Write(destination[:count])
+	if errors.Is(err, io.EOF) && core.Fingerprint(r.digest.Sum(nil)) != r.located.Fingerprint {
+		err = fmt.Errorf("%w: %d bytes at offset %d of content %s do not have the part's SHA-256 %s",
+			core.ErrCorrupt, r.located.Size, r.located.Offset, r.located.Source, r.located.Fingerprint)
+	}
+	return count, err
 }
 
 func (p *partsReader) Read(destination []byte) (count int, err error) {

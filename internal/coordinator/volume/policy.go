@@ -17,7 +17,7 @@ func (t *Target) buildCharge(size int64) quota.Charge {
 	if (t.Attributes.Expires != 0 || t.Lifetime != 0) && t.UploadOwner == "" {
 		size = 0 // any other temporary file repeats bytes that are counted elsewhere
 	}
-	return quota.Charge{Path: t.Path, Size: size, UploadOwner: t.UploadOwner}
+	return quota.Charge{Path: t.Path, Size: max(size, t.minChargedSize), UploadOwner: t.UploadOwner}
 }
 
 // CheckQuota returns core.ErrQuotaExceeded unless a save of size bytes at path fits its quotas now.

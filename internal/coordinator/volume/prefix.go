@@ -79,6 +79,10 @@ func (v *Volume) recordMarker(ctx context.Context, key core.Fingerprint) {
 
 // saveHint writes an empty, expiring file. A failure is ignored, because hints only save work.
 func (v *Volume) saveHint(ctx context.Context, path core.Path, metadata map[string]string, lifetime time.Duration) {
+	_, _ = v.Link(ctx, newHintLink(path, metadata, lifetime))
+}
+
+func newHintLink(path core.Path, metadata map[string]string, lifetime time.Duration) LinkRequest {
 	target := Target{Path: path, Attributes: core.Attributes{Metadata: metadata}, Lifetime: lifetime}
-	_, _ = v.Link(ctx, LinkRequest{Target: target, Fingerprint: core.EmptyFingerprint})
+	return LinkRequest{Target: target, Fingerprint: core.EmptyFingerprint}
 }

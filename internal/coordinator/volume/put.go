@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,6 +17,14 @@ const stagedClaimTimeout = time.Second
 
 // Put saves a body.
 func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error) {
+	result, err := v.putBody(ctx, &request)
+	if request.SourcePrefix != "" && errors.Is(err, errKeyReused) {
+		return v.recallPart(ctx, &request)
+	}
+	return result, err
+}
+
+func (v *Volume) putBody(ctx context.Context, request *PutRequest) (SaveResult, error) {
 	if err := v.validateTarget(&request.Target); err != nil {
 		return SaveResult{}, err
 	}
@@ -23,14 +32,20 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 		return SaveResult{}, err
 	}
 	if !request.PrefixHash.IsZero() {
-		return v.putByPrefix(ctx, &request)
+		return v.putByPrefix(ctx, request)
 	}
 	for fingerprint, claimant := range request.HeldClaims {
 		handle := v.newClaimHandle(index.Claim{Fingerprint: fingerprint, Claimant: claimant})
 		defer handle.startRenewals(ctx, &request.Body, request.UploadOffset)()
 	}
+	if request.isDigestFirst() {
+		result, err := v.putRangePart(ctx, request, request.Fingerprint, request.Size, request.VerifyStored)
+		if !errors.Is(err, core.ErrContentMissing) {
+			return result, err
+		}
+	}
 	claim := index.Claim{Fingerprint: request.Fingerprint, Claimant: string(request.Path), HasBody: true}
-	if maySkip, err := v.maySkipBody(ctx, &request, claim); err != nil {
+	if maySkip, err := v.maySkipBody(ctx, request, claim); err != nil {
 		return SaveResult{}, err
 	} else if maySkip {
 		s := v.newSave(&request.Target, bytesInBody, claim, request.Size)
@@ -40,11 +55,11 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 	}
 	// A small save is slow only in an overloaded cluster, to which its renewals would add load.
 	if request.Fingerprint.IsZero() || isSmallSize(request.Size) && !request.isDigestFirst() {
-		return v.uploadClaimed(ctx, &request, nil)
+		return v.uploadClaimed(ctx, request, nil)
 	}
 	handle := v.newClaimHandle(claim)
-	result, err := v.uploadClaimed(ctx, &request, handle)
-	if err != nil {
+	result, err := v.uploadClaimed(ctx, request, handle)
+	if _, isRange := ParsePartRange(result.File); err != nil || isRange {
 		handle.abandonClaim(ctx)
 	}
 	return result, err
@@ -83,6 +98,12 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 	}
 	if request.AmendAttributes != nil {
 		request.AmendAttributes(&request.Attributes)
+	}
+	if request.computedFingerprint = upload.Fingerprint(); !request.isDigestFirst() {
+		if result, err := v.putRangePart(ctx, request, upload.Fingerprint(), upload.Size(), nil); !errors.Is(err, core.ErrContentMissing) {
+			v.newUploads.recordOutcome(false)
+			return result, err
+		}
 	}
 	return v.saveUpload(ctx, request, upload, handle != nil || request.HeldClaims[upload.Fingerprint()] != "")
 }

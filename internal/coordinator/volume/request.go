@@ -63,6 +63,8 @@ type Target struct {
 	// sourceRef and sourceMD5 are those of the file that NewRelink was given.
 	sourceRef core.RefID
 	sourceMD5 core.MD5
+	// minChargedSize is the size for which a range part counts in the quotas.
+	minChargedSize int64
 }
 
 // PutRequest saves a body.
@@ -97,6 +99,11 @@ type PutRequest struct {
 	// chunk, at UploadOffset. Put renews them. It keeps them after a failure, since the upload may resume.
 	HeldClaims   map[core.Fingerprint]string
 	UploadOffset int64
+	// SourcePrefix, if not empty, lets a part of an upload be saved as a range part (range_part.go), with its source link
+	// under this prefix. The caller deletes that link with the parts. It requires the link grant.
+	SourcePrefix core.Path
+	// computedFingerprint is set once Body is staged.
+	computedFingerprint core.Fingerprint
 	// parts is Body in a concatenation whose alias has missed.
 	parts *partsReader
 }

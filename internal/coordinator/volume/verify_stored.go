@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
 
@@ -28,16 +29,20 @@ func (v *Volume) maySkipBody(ctx context.Context, request *PutRequest, claim ind
 		entry = *found
 		v.entries.Add(claim.Fingerprint, entry)
 	}
-	request.MaySkipBody = request.VerifyStored(func(destination io.Writer) error {
+	request.MaySkipBody = request.VerifyStored(v.newContentCopier(ctx, claim.Fingerprint, Range{Length: entry.Size}))
+	return request.MaySkipBody, nil
+}
+
+func (v *Volume) newContentCopier(ctx context.Context, fingerprint core.Fingerprint, selected Range) ContentCopier {
+	return func(destination io.Writer) error {
 		ctx, cancel := context.WithTimeout(ctx, storedCopyTimeout)
 		defer cancel()
-		body, err := v.openContent(ctx, claim.Fingerprint, Range{Length: entry.Size})
+		body, err := v.openContent(ctx, fingerprint, selected)
 		if err != nil {
 			return err
 		}
 		defer body.Close()
 		_, err = io.Copy(destination, body)
 		return err
-	})
-	return request.MaySkipBody, nil
+	}
 }
