@@ -5,13 +5,14 @@
 #   local-fleet.sh --nodes 24 --shards 3000 --seconds 5 --directory DIR --keep-running
 #   measure-many-shards.sh DIR [idle] [load]
 #
-#   SAVE_RATE   the saves a second of the load (default 100)
+#   SAVE_RATE        the saves a second of the load (default 100)
+#   SETTLE_SECONDS   the wait before the idle minute, for the moves of leaders and the audits after a start (default 270)
 set -euo pipefail
 
 directory=$(realpath "$1") fleet=$(dirname "$0")/fleet.sh
 # shellcheck source=/dev/null
 source "$directory/env"
-readonly idle_seconds=60 # two periods of the idle heartbeats
+readonly idle_seconds=60
 
 # print_counters prints the calls that each node has sent, and its CPU time.
 print_counters() {
@@ -24,6 +25,7 @@ print_counters() {
 
 measure_idle() {
   local before
+  sleep "${SETTLE_SECONDS:-270}"
   before=$(print_counters) && sleep $idle_seconds
   paste <(echo "$before") <(print_counters) | awk -v seconds=$idle_seconds '{ print ($3 - $1) / seconds, ($4 - $2) / seconds }' | sort -n |
     awk '{ calls[NR] = $1; cores += $2 } END {

@@ -23,6 +23,8 @@ type collector struct {
 	*Guard
 	measurements *rounds
 	latest       atomic.Pointer[measurement]
+	// isLatestCurrent means that runRefreshes renews latest in each pollInterval.
+	isLatestCurrent atomic.Bool
 	// cache is replaced after each leadership, because the next collector gets the reports of the changes.
 	cache atomic.Pointer[namespace.UsageCache]
 
@@ -43,10 +45,18 @@ func (g *Guard) RegisterCollector(machine *multiraft.HostedMachine) {
 		})
 	machine.Tasks = append(machine.Tasks, func(ctx context.Context, leader *multiraft.Leader) {
 		if leader.GetStatus().Descriptor.Start == "" {
-			<-ctx.Done()
-			c.cache.Store(g.namespace.NewUsageCache())
+			c.runRefreshes(ctx)
 		}
 	})
+}
+
+// runRefreshes keeps latest current for one leadership.
+func (c *collector) runRefreshes(ctx context.Context) {
+	for core.Sleep(ctx, pollInterval) {
+		c.isLatestCurrent.Store(len(c.listQuotaPrefixes()) > 0 && c.measurements.awaitRound(ctx) == nil)
+	}
+	c.isLatestCurrent.Store(false)
+	c.cache.Store(c.namespace.NewUsageCache())
 }
 
 func (g *Guard) listQuotaPrefixes() (prefixes []core.Path) {
@@ -57,6 +67,10 @@ func (g *Guard) listQuotaPrefixes() (prefixes []core.Path) {
 }
 
 func (c *collector) servePoll(ctx context.Context, _ *fsm.Reader, _ shard.Key, request *pollRequest) (measurement, error) {
+	// A poll that waited for a round would be late, and its router would have all followers check this node.
+	if len(request.ExactPrefixes)+len(request.ChangedPaths) == 0 && c.isLatestCurrent.Load() {
+		return *c.latest.Load(), nil
+	}
 	c.pendingMu.Lock()
 	c.pending.ExactPrefixes = append(c.pending.ExactPrefixes, request.ExactPrefixes...)
 	c.pending.ChangedPaths = append(c.pending.ChangedPaths, request.ChangedPaths...)

@@ -27,7 +27,7 @@ const (
 	clockTolerance = 100 * time.Millisecond
 	// maxFreshReportAge is how long a report counts if any clocks disagree. Its sender may have been stepped since.
 	maxFreshReportAge = time.Second
-	// maxReportTicks is twice the longest interval between the heartbeats of an idle shard.
+	// maxReportTicks is twice the longest interval between the heartbeats of an idle shard that is not quiet.
 	maxReportTicks     = 2 * maxIdlePeriod * idleTickDivisor
 	reportPollInterval = 2 * time.Millisecond
 )
@@ -113,6 +113,7 @@ func (c clockRange) agreesWith(now core.Timestamp) bool {
 
 // appendClockRanges adds the range of each voter that has reported. now is the time of the local clock.
 func (r *replica) appendClockRanges(ranges []clockRange, current *fsm.State, now core.Timestamp) []clockRange {
+	maxReportAge := maxReportTicks * r.store.config.TickInterval * time.Duration(r.getQuietDivisor())
 	r.clock.mu.Lock()
 	defer r.clock.mu.Unlock()
 	for _, member := range current.Descriptor.Replicas {
@@ -120,7 +121,7 @@ func (r *replica) appendClockRanges(ranges []clockRange, current *fsm.State, now
 		case member.IsLearner:
 		case member.ID == current.Self:
 			ranges = append(ranges, clockRange{voter: member.ID, minTime: now, maxTime: now, isFresh: true})
-		case isKnown && report.echoedTime != 0 && time.Since(report.TakenAt) < maxReportTicks*r.store.config.TickInterval:
+		case isKnown && report.echoedTime != 0 && time.Since(report.TakenAt) < maxReportAge:
 			// The time since the echo includes the delay of both messages, and any step of the local clock.
 			minTime := report.ExtrapolateTime()
 			ranges = append(ranges, clockRange{

@@ -693,8 +693,8 @@ func (z hardState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -754,6 +754,7 @@ func (z *message) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ShardTime")
 		return
 	}
+	o = msgp.AppendUint64(o, z.QuietDivisor)
 	return
 }
 
@@ -964,6 +965,14 @@ func (z *message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.QuietDivisor, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "QuietDivisor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -986,7 +995,7 @@ func (z *message) Msgsize() (s int) {
 	for za0002 := range z.Entries {
 		s += z.Entries[za0002].Msgsize()
 	}
-	s += z.EchoedTime.Msgsize() + z.ShardTime.Msgsize()
+	s += z.EchoedTime.Msgsize() + z.ShardTime.Msgsize() + msgp.Uint64Size
 	return
 }
 

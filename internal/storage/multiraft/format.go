@@ -63,6 +63,8 @@ type message struct {
 	// EchoedTime is the Time of the recipient's last message, and ShardTime is the sender's likely time (clock.go).
 	EchoedTime core.Timestamp
 	ShardTime  core.Timestamp
+	// QuietDivisor belongs to heartbeats, from version 5 (quiet.go). Zero means 1.
+	QuietDivisor uint64
 }
 
 type reportRequest struct {

@@ -47,6 +47,8 @@ type peer struct {
 	appendCommit uint64
 	// sentIndex is the last entry that was on its way to the peer at the leader's last tick or progress check.
 	sentIndex uint64
+	// appliedIndex is from the peer's response to the last heartbeat, and zero until that arrives.
+	appliedIndex uint64
 	// acknowledged is the term and index of the peer's best append response. isSurplus means that this was not needed
 	// for a commit (deferral.go).
 	acknowledged shard.Position
@@ -125,6 +127,7 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 	case r.skipHeartbeatResponse(received):
 	case r.admitMessage(received) && r.arbitratePreVote(received):
 		r.trackActivity(received)
+		r.trackQuietState(received)
 		sender.responsiveUntilTick = r.tickCount + electionTicks
 		if received.isFromLeader() {
 			r.replicatedIndex = received.Replicated
@@ -268,6 +271,9 @@ func (r *replica) encodeMessage(source *raftpb.Message) outboundMessage {
 		m.Entries = append(m.Entries, newEntry(raftEntry))
 	}
 	r.attachVector(m)
+	if m.getType() == raftpb.MsgHeartbeat {
+		r.announceQuietDivisor(m)
+	}
 	return outboundMessage{r.findNode(m.To), m}
 }
 

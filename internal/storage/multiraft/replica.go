@@ -76,6 +76,7 @@ type replica struct {
 	peers             map[shard.ReplicaID]*peer
 	tickCount         int
 	ticksToIdle       int
+	quiet             quietState
 	checkpoint        checkpointProgress
 	// peakRowCount is the highest row count since the last split or requested compaction.
 	peakRowCount int64
@@ -217,7 +218,7 @@ func (r *replica) processInbox(work *inbox) error {
 		r.wakeGroup()
 	}
 	if work.hasTick {
-		r.handleTick()
+		r.handleTick(r.skipQuietTick())
 		if err := r.writeCheckpointIfOld(); err != nil {
 			return err
 		}

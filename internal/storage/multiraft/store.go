@@ -97,6 +97,8 @@ type Store struct {
 	recoveredRanges []shard.Descriptor
 	// areOnlyVotersConfirmed is set by the operator. See only_voter.go.
 	areOnlyVotersConfirmed atomic.Bool
+	// quietDivisor is the message.QuietDivisor of the shards that the node leads.
+	quietDivisor atomic.Uint64
 	// lastClockSample belongs to runTicker.
 	lastClockSample shard.TimeSample
 	// activated signals that a replica has started, or is no longer idle.

@@ -85,7 +85,7 @@ func (s *Store) tickActiveReplicas() (hasAny bool) {
 }
 
 // tickIdleReplicas skips rounds for healthy shards, so that a node sends the heartbeats of about one shard
-// for each round, however many it leads. A follower assumes that its leader has the longest period.
+// for each round, however many it leads. A follower assumes that its leader has the longest period. See also quiet.go.
 func (s *Store) tickIdleReplicas(round int) {
 	replicas := slices.DeleteFunc(s.listReplicas(), func(r *replica) bool { return !r.isIdle.Load() })
 	s.wakeAfterClockStep(replicas)
@@ -95,6 +95,7 @@ func (s *Store) tickIdleReplicas(round int) {
 			leaderCount++
 		}
 	}
+	s.setQuietDivisor(leaderCount)
 	for _, r := range replicas {
 		period := maxIdlePeriod
 		if current := r.view.Load(); !s.canSkipIdleRounds(current) {
@@ -127,14 +128,17 @@ func (s *Store) isAlive(node core.NodeID) bool {
 
 func (r *replica) enqueueTick() { r.updateInbox(func(queued *inbox) { queued.hasTick = true }) }
 
-func (r *replica) handleTick() {
+// handleTick does only the replica's local work if isSkipped.
+func (r *replica) handleTick(isSkipped bool) {
 	descriptor := &r.state.Descriptor
 	if owner := r.store.findOwner(descriptor); r.state.IsSupersededBy(&owner) {
 		r.cancel()
 		r.store.group.Go(func() { r.store.removeSuperseded(r, owner) })
 		return
 	}
-	r.tickCount++
+	if !isSkipped {
+		r.tickCount++
+	}
 	// After a shorter pause, commands may still carry the logged epoch, and an empty filter would cost each a read.
 	if r.isIdle.Load() && r.store.endpoint.Epochs().Now() > r.state.LoggedEpoch+fsm.MaxFilteredPartitions {
 		r.table.ClearCaches(&r.state)
@@ -159,6 +163,9 @@ func (r *replica) handleTick() {
 	if r.needsSnapshot && r.leaderID == 0 {
 		// The replica may be unable to campaign, and have the only log that could win.
 		r.broadcastSignal(signalNeedSnapshot)
+	}
+	if isSkipped {
+		return
 	}
 	wasLeader := r.raft.BasicStatus().RaftState == raft.StateLeader
 	r.raft.Tick()
@@ -208,7 +215,7 @@ func (r *replica) checkProgress() {
 	case time.Since(r.leadership.checkedAt) < r.computeRepetitionDelay():
 	default:
 		coverage.Mark("idle leader ticked for a late follower")
-		r.handleTick()
+		r.handleTick(false)
 	}
 }
 
