@@ -65,12 +65,13 @@ func (h *Handler) buildStatus(survey *control.Survey) *statusBuilder {
 func (h *Handler) probeLeaders(ctx context.Context, descriptors []shard.Descriptor, probes leaderProbes) bool {
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
+	descriptors = slices.DeleteFunc(slices.Clone(descriptors), func(descriptor shard.Descriptor) bool {
+		_, wasProbed := probes[descriptor.ID]
+		return wasProbed
+	})
 	hasAnswered := make([]bool, len(descriptors))
 	var calls sync.WaitGroup
 	for index, descriptor := range descriptors {
-		if _, wasProbed := probes[descriptor.ID]; wasProbed {
-			continue
-		}
 		calls.Go(func() {
 			_, err := fsm.Describe(ctx, h.config.Router, descriptor.Kind, descriptor.Start)
 			hasAnswered[index] = err == nil
