@@ -55,6 +55,10 @@ The wait protects no data. The link's acquisition lists the blobs, the removal o
 hash at the acknowledgement. That now follows half a round trip later, which is as long as the news takes to reach the leader's site, unless the `Commit` fails. The cost is then one needless upload.
 A cluster without distant sites still waits. With the wait removed everywhere, the tests of all four APIs passed.
 
+We checked whether the miss breaks a promise. P3 is about reads of a path, and those send the `Commit` themselves, as do copies, manifests and multipart uploads. The only answer that changes is the 404 of
+a save by hash, which tells the client to send the bytes, and which stored content could already get. The behavior therefore stays. The simulation first excused it in every seed with sites, and now does so only
+if the save's coordinator had measured distant ones. `commit-is-detached-between-near-sites` is the mutation that it would have missed.
+
 ## Waits
 
 The adaptive delays start from the values for one data center after each idle period. A cold node therefore gave up on its witnesses after 20 ms, hedged each seal after 50, and

@@ -48,16 +48,7 @@ The alternative was to seal on two local racks and copy to another site afterwar
 
 ## A second site fails after a long outage
 
-A test stopped one of three sites of 12 hosts for ten dead timeouts. Repair turned `rs(6,3)` into `rs(4,2)` in the other two, and unlisted the absent fragments. The site then returned intact just as
-another was destroyed, and 22 of 32 coded files were lost. With an announced maintenance, none was. Zones behave alike, and the status reports no tolerance throughout.
-
-| Option | Cost |
-|---|---|
-| Never rebuild a whole site without an operator | If it has burned down, every coded file stays one disk from its loss until someone acts. |
-| Encode for two sites, as `rs(4,4)` | It is safe in both cases, but the survivors need twice the space that they use, instead of 1.5 times. All content is encoded twice. |
-| Keep the absent fragments listed beside their replacements | An entry has one location for each fragment, so this changes the format. |
-
-None is built. The second suits a cluster below about 45% full, and needs a decision that does not flip while the conversion fills it.
+The first version lost files then. [The outage of a zone](zone-outage.md) has the cause and the fix.
 
 ## Checks
 

@@ -102,7 +102,8 @@ func (c *converter) needsConversion(class redundancy.Class) bool {
 		return false
 	}
 	hasSafeCode := class.Scheme.IsCoded() && topology.CanPlace(class.Scheme)
-	return hasSafeCode == c.isRecoding && !topology.IsFinal(class)
+	target := topology.ChooseScheme(class)
+	return hasSafeCode == c.isRecoding && target != class.Scheme && !topology.WaitsForZone(target)
 }
 
 // countSlots lets the recodings of small files, which mostly wait for round trips and fsyncs, run concurrently.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -45,16 +46,19 @@ func (r *Repairer) copyReplica(
 // createFragments returns an encoding that has the fragments of plan.Keep, and new ones beside them. It replaces a
 // target that fails, because the placement groups would select the same one for every later attempt.
 func (r *Repairer) createFragments(
-	ctx context.Context, stored core.Content, plan redundancy.Plan, purpose goal,
+	ctx context.Context, source redundancy.ProbeResult, plan redundancy.Plan, purpose goal,
 ) (core.Encoding, core.Epoch, error) {
-	var keptNodes []core.NodeID
-	for _, location := range plan.Keep {
-		keptNodes = append(keptNodes, location.Node)
-	}
+	stored, keptNodes := source.Content, core.ListNodes(plan.Keep)
 	size, excluded := r.config.Content.EstimateReplicaSize(ctx, stored), slices.Clip(plan.Excluded)
 	var firstErr error
 	for range maxTargetFailures {
 		targets, err := r.config.Content.ChooseNodes(plan.Scheme, size, keptNodes, excluded)
+		if err == nil {
+			err = r.checkZoneLimits(source, plan, targets, excluded)
+		}
+		if err != nil && r.GetTopology().WaitsForZone(plan.Scheme) {
+			return core.Encoding{}, 0, errDeferred
+		}
 		if err != nil {
 			return core.Encoding{}, 0, cmp.Or(firstErr, err)
 		}
@@ -67,6 +71,22 @@ func (r *Repairer) createFragments(
 		firstErr, excluded = cmp.Or(firstErr, err), append(excluded, failure.Node)
 	}
 	return core.Encoding{}, 0, firstErr
+}
+
+// checkZoneLimits refuses targets that would make the content depend on a zone during the outage of another. Those of
+// excluded that an optional move has not chosen to avoid count as absent.
+func (r *Repairer) checkZoneLimits(source redundancy.ProbeResult, plan redundancy.Plan, targets, excluded []core.NodeID) error {
+	planned := &core.Encoding{Scheme: plan.Scheme, Fragments: slices.Clone(plan.Keep)}
+	for _, node := range targets {
+		planned.Fragments = append(planned.Fragments, core.Location{Node: node})
+	}
+	if plan.IsOptional {
+		excluded = excluded[len(plan.Excluded):]
+	}
+	if r.GetTopology().AddsZoneDependency(source, core.Content{Encoding: planned}, excluded) {
+		return fmt.Errorf("%w: without the absent hosts, %s would not survive the loss of a zone", core.ErrUnavailable, plan.Scheme)
+	}
+	return nil
 }
 
 // writeFragments is one attempt of createFragments.

@@ -11,6 +11,6 @@ import (
 func (r *Repairer) GetContentService() *content.Service { return r.config.Content }
 
 func (r *Repairer) ExecutePlan(ctx context.Context, stored core.Content, plan redundancy.Plan) error {
-	_, err := (&step{Repairer: r, stored: stored, target: plan.Scheme}).executePlan(ctx, plan)
+	_, err := (&step{Repairer: r, stored: stored, probed: redundancy.PredictProbe(r.GetTopology(), stored), target: plan.Scheme}).executePlan(ctx, plan)
 	return err
 }

@@ -20,7 +20,7 @@ func (r *Repairer) ReplaceFragment(
 	readable.Encoding.Fragments[fragmentIndex] = source
 	others := core.SubtractLocations(readable.Encoding.Fragments, []core.Location{source})
 	plan := redundancy.Plan{Action: redundancy.Rebuild, Scheme: stored.Encoding.Scheme, Keep: others}
-	replacement := &step{Repairer: r, stored: stored, target: plan.Scheme}
-	_, err := replacement.addFragments(ctx, readable, plan)
+	replacement := &step{Repairer: r, stored: stored, probed: redundancy.PredictProbe(r.GetTopology(), readable), target: plan.Scheme}
+	_, err := replacement.addFragments(ctx, plan)
 	return err
 }

@@ -126,8 +126,10 @@ func (r *Repairer) verifyReplacements(ctx context.Context, replacements []*repla
 		topology := r.GetTopology()
 		for position, probed := range results {
 			current := replacements[ranks[position]]
-			plan, extended := topology.PlanStep(probed, current.target, 0), current.stored
-			extended.Replicas = slices.Concat(current.kept, core.SubtractLocations(current.stored.Replicas, current.kept))
+			extended, replaced := current.stored, core.SubtractLocations(current.stored.Replicas, current.kept)
+			extended.Replicas = slices.Concat(current.kept, replaced)
+			presence := slices.Concat(probed.Presence, slices.Repeat([]core.Presence{core.Unknown}, len(replaced)))
+			plan := topology.PlanStep(redundancy.ProbeResult{Content: extended, Presence: presence}, current.target, 0)
 			changes[ranks[position]] = index.Relisting{
 				Expected: current.stored, Content: plan.TrimContent(extended), IsFinal: plan.IsComplete(), Epoch: current.epoch,
 			}

@@ -85,6 +85,8 @@ type step struct {
 	entry index.Entry
 	// stored has the blobs that the entry lists.
 	stored core.Content
+	// probed has the sources of new fragments, and the answers of their hosts at the start of the step.
+	probed redundancy.ProbeResult
 	target core.Scheme
 	// measuredSize is nonzero if the step has learned the stored size.
 	measuredSize int64
@@ -92,6 +94,7 @@ type step struct {
 
 func (s *step) runStep(ctx context.Context) (isDone bool, _ error) {
 	probed := s.verifyBlobs(ctx, s.stored, s.isUrgent)
+	s.probed = probed
 	topology := s.GetTopology()
 	isDurable := probed.IsDurable(topology)
 	if s.isUrgent && isDurable {
@@ -148,7 +151,7 @@ func (s *step) restoreDurability(
 
 // addSpareFragment probes only the new fragment, which is all that the exchange needs (safety rule 9).
 func (s *step) addSpareFragment(ctx context.Context, plan redundancy.Plan) error {
-	encoding, epoch, err := s.createFragments(ctx, s.stored, plan, s.goal)
+	encoding, epoch, err := s.createFragments(ctx, s.probed, plan, s.goal)
 	if err != nil {
 		return err
 	}
@@ -204,7 +207,7 @@ func (s *step) executePlan(ctx context.Context, plan redundancy.Plan) (isDone bo
 	case redundancy.Copy:
 		return s.addReplica(ctx, plan)
 	case redundancy.Rebuild, redundancy.Encode:
-		return s.addFragments(ctx, s.stored, plan)
+		return s.addFragments(ctx, plan)
 	case redundancy.Trim:
 		if err := s.verifyRemaining(ctx, plan.TrimContent(s.stored)); err != nil {
 			return false, err
@@ -230,8 +233,8 @@ func (s *step) addReplica(ctx context.Context, plan redundancy.Plan) (isDone boo
 	return s.relistExtended(ctx, extended, s.GetTopology().PlanStep(probed, s.target, s.evacuated), epoch)
 }
 
-func (s *step) addFragments(ctx context.Context, source core.Content, plan redundancy.Plan) (isDone bool, _ error) {
-	encoding, epoch, err := s.createFragments(ctx, source, plan, s.goal)
+func (s *step) addFragments(ctx context.Context, plan redundancy.Plan) (isDone bool, _ error) {
+	encoding, epoch, err := s.createFragments(ctx, s.probed, plan, s.goal)
 	if err != nil {
 		return false, err
 	}

@@ -1,6 +1,7 @@
 package volume_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,11 +13,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
-// With one of three zones down, exactly the k fragments of a read remain.
-func TestDuplicateRebuildsOneFragmentWhileAZoneIsDown(t *testing.T) {
+// With one of three zones down, exactly the k fragments of a read remain. A rebuilt fragment would take the position of an
+// absent one, and the content would then depend on the zone of its host.
+func TestDuplicateAddsOneReplicaWhileAZoneIsDown(t *testing.T) {
 	const hostCount, zoneCount = 9, 3
 	for _, test := range []struct {
-		downTime time.Duration // of silent hosts, or of dead ones
+		downTime time.Duration // of hosts that are recorded as alive, or as suspect
 		hasBody  bool
 	}{{time.Second, false}, {2 * time.Minute, false}, {time.Second, true}} {
 		synctest.Test(t, func(t *testing.T) {
@@ -42,15 +44,46 @@ func TestDuplicateRebuildsOneFragmentWhileAZoneIsDown(t *testing.T) {
 				require.NoError(t, err)
 			}
 			require.Less(t, time.Since(start), 5*time.Second)
+			c.putFile(0, "uncoded", generateData(1<<20))
+			time.Sleep(time.Minute)
 			repaired := c.lookUpEntry(data)
-			require.Empty(t, repaired.Replicas)
-			require.NotEmpty(t, core.SubtractLocations(repaired.Encoding.Fragments, original))
+			require.Len(t, repaired.Replicas, 1)
+			require.Equal(t, original, repaired.Encoding.Fragments)
+			for position, n := range c.Nodes {
+				isPaused := position%zoneCount == zoneCount-1
+				require.True(t, isPaused || !n.Repairer.HasFailingRepairs(), "node %d", position)
+			}
 
 			for position := zoneCount - 1; position < hostCount; position += zoneCount {
 				c.Network.Resume(c.Addresses[position])
 			}
 			c.waitForConvergence()
+			require.Empty(t, c.lookUpEntry(data).Replicas)
 			c.requireContent(1, "new", data)
 		})
 	}
+}
+
+func TestDuplicateRebuildsOneFragmentWhileTwoHostsAreDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := testCluster{t, nodetest.Start(t, 9)}
+		data := generateData(2 << 20)
+		c.putFile(0, "old", data)
+		time.Sleep(2 * time.Minute)
+		c.waitForConvergence()
+		original, pausedCount := c.lookUpEntry(data).Encoding.Fragments, 0
+		for position := 1; pausedCount < 2; position++ {
+			if slices.Contains(core.ListNodes(original), c.Nodes[position].Endpoint.Self()) {
+				c.Network.Pause(c.Addresses[position])
+				defer c.Network.Resume(c.Addresses[position])
+				pausedCount++
+			}
+		}
+		time.Sleep(time.Second)
+
+		c.putFile(0, "new", data)
+		repaired := c.lookUpEntry(data)
+		require.Empty(t, repaired.Replicas)
+		require.NotEmpty(t, core.SubtractLocations(repaired.Encoding.Fragments, original))
+	})
 }

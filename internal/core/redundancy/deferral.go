@@ -30,14 +30,9 @@ func (t *Topology) CanDeferRepair(content core.Content) bool {
 // AwaitsHostsFor reports whether code cannot be placed only until the awaited nodes return. Content that has it then needs
 // no conversion.
 func (t *Topology) AwaitsHostsFor(code core.Scheme) bool {
-	if code.CountBlobs() <= t.usableHostCount || !t.fitsZones(code) {
+	if t.hasUsableHosts(code) || !t.fitsZones(code) {
 		return false
 	}
-	hosts := map[string]bool{}
-	for _, member := range t.members {
-		if !member.NeedsReplacement() || member.IsAwaited() {
-			hosts[member.Host] = true
-		}
-	}
-	return code.CountBlobs() <= len(hosts)
+	hostCounts := t.countPresentHosts(func(member core.Member) bool { return member.Liveness == core.Dead && !member.IsAwaited() })
+	return code.CountBlobs() <= sumHostCounts(hostCounts) && !t.isPreventedByOutage(code, hostCounts)
 }

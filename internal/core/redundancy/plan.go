@@ -14,7 +14,7 @@ type Action uint8
 const (
 	None    Action = iota // the entry lists the complete scheme and nothing else
 	Trim                  // the scheme is complete: unlist all other blobs
-	Wait                  // one blob of several spare ones is on a host that may be rebooting
+	Wait                  // an absent host may return with a blob: one of several spare ones, or one that only its zone can hold
 	Copy                  // add a replica
 	Rebuild               // replace the fragments that are not kept
 	Encode                // make a new encoding
@@ -84,19 +84,38 @@ func (t *Topology) planEvacuation(probed ProbeResult, target core.Scheme, evacua
 	default:
 		return Plan{Action: Encode, Scheme: target}
 	}
-	if plan.IsComplete() {
+	switch {
+	case !plan.IsComplete():
+	case len(plan.Keep) == len(probed.Presence):
 		plan.Action = None
-		if len(plan.Keep) < len(probed.Presence) {
-			plan.Action = Trim
-		}
+	case t.AddsZoneDependency(probed, plan.TrimContent(probed.Content), nil):
+		return Plan{Action: Wait, Scheme: target}
+	default:
+		plan.Action = Trim
 	}
 	return plan
 }
 
 // PlanSecondReplica returns the Copy that brings content which is not durable closer to two replicas. It
-// needs only one host, so it ends the risk sooner than a code.
+// needs only one host, so it ends the risk sooner than a code. Beside readable fragments, one replica suffices if its host
+// has none of them, so the plan excludes their hosts if another has space.
 func (t *Topology) PlanSecondReplica(probed ProbeResult) Plan {
-	return t.PlanStep(probed, core.NewReplicaScheme(MinReplicaCount), 0)
+	plan := t.PlanStep(probed, core.NewReplicaScheme(MinReplicaCount), 0)
+	spare, isCoded := t.PlanSpareFragment(probed)
+	if !isCoded || len(plan.Keep) > 0 {
+		return plan
+	}
+	holders, size := t.listHolders(spare.Keep), t.estimateBlobSize(probed.Content, probed.StoredSize, plan.Scheme)
+	isExcluded := func(member core.Member) bool {
+		return holders.findHost(member.Host) >= 0 || slices.Contains(spare.Excluded, member.ID)
+	}
+	isEligible := func(member core.Member) bool {
+		return member.AcceptsReplicas() && member.CanStore(size) && !isExcluded(member)
+	}
+	if len(t.ListNodes(isEligible)) > 0 {
+		plan.Excluded = append(plan.Excluded, t.ListNodes(isExcluded)...)
+	}
+	return plan
 }
 
 // PlanSpareFragment returns the Rebuild of one fragment, for coded content that is readable and not durable. Its Keep has

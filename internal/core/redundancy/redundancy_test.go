@@ -65,7 +65,7 @@ func TestChooseScheme(t *testing.T) {
 		"two zones":                {listMembers(12, 12), large, "rs(4,4)"},
 		"three zones":              {listMembers(8, 8, 8), large, "rs(8,4)"},
 		"three zones of 8 hosts":   {listMembers(3, 3, 2), large, "rs(4,2)"},
-		"one of three zones dead":  {killFirst(8, listMembers(8, 8, 8)), large, "rs(8,4)"},
+		"one of three zones dead":  {killFirst(8, listMembers(8, 8, 8)), large, "rs(4,4)"},
 		"third zone is too small":  {listMembers(100, 100, 4), large, "rs(4,4)"},
 		"second zone fits no code": {listMembers(7, 1), large, "replicas(3)"},
 		"one host in a wrong zone": {listMembers(400, 1), large, "rs(16,4)"},

@@ -94,7 +94,12 @@ func (t *Topology) CountInitialReplicas(size core.BlobSize) int {
 
 // CanPlace reports whether there is a usable host for each fragment of code, within the limits of the zones.
 func (t *Topology) CanPlace(code core.Scheme) bool {
-	return code.CountBlobs() <= t.usableHostCount && t.fitsZones(code)
+	return t.hasUsableHosts(code) && t.fitsZones(code)
+}
+
+// hasUsableHosts reports whether code can be completed without the dead and departing hosts.
+func (t *Topology) hasUsableHosts(code core.Scheme) bool {
+	return code.CountBlobs() <= t.usableHostCount && !t.isPreventedByOutage(code, t.usableDomainHostCounts)
 }
 
 // isEligible asks less of the code that the content has, so that the removal of a host or two, or a better
@@ -116,7 +121,7 @@ func (t *Topology) isEligible(code core.Scheme, class Class) bool {
 func (t *Topology) ChooseRepairScheme(class Class) core.Scheme {
 	listed, target := class.Scheme, t.ChooseScheme(class)
 	switch {
-	case listed.IsCoded() && listed.CountBlobs() <= t.usableHostCount:
+	case listed.IsCoded() && t.hasUsableHosts(listed):
 		return listed
 	case !listed.IsCoded() && target.IsCoded():
 		return core.NewReplicaScheme(min(max(listed.CountBlobs(), MinReplicaCount), MinReplicaCount+1))

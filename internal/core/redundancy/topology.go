@@ -28,10 +28,9 @@ type Topology struct {
 	smallSpaces, largeSpaces []int64
 	// freeFraction is the free share of the space of all nodes that accept blobs.
 	freeFraction float64
-	// domainHostCounts has the active hosts of each zone, dead ones too, and activeHostCount their sum. It is
-	// nil if codes ignore the zones.
-	domainHostCounts map[string]int
-	activeHostCount  int
+	// domainHostCounts has the active hosts of each zone, dead ones too. It is nil if codes ignore the zones.
+	// usableDomainHostCounts omits the dead ones, and aliveDomainHostCounts the suspect ones too.
+	domainHostCounts, usableDomainHostCounts, aliveDomainHostCounts map[string]int
 	// destinations has the nodes of each zone to which a blob can move.
 	destinations map[string][]destination
 	// A new code with more than maxNarrowDataCount data fragments needs fragments of minWideFragmentSize.
@@ -70,7 +69,11 @@ func NewTopology(members []core.Member, blockSize int) *Topology {
 	}
 	t.hostCount = countHosts(members, func(member core.Member) bool { return member.Role != core.Removed })
 	t.usableHostCount = countHosts(members, func(member core.Member) bool { return !member.NeedsReplacement() })
-	t.domainHostCounts, t.activeHostCount = countDomainHosts(members)
+	if hostCounts := t.countPresentHosts(func(core.Member) bool { return false }); !hasDominantZone(hostCounts) {
+		t.domainHostCounts = hostCounts
+		t.usableDomainHostCounts = t.countPresentHosts(func(member core.Member) bool { return member.Liveness == core.Dead })
+		t.aliveDomainHostCounts = t.countPresentHosts(func(member core.Member) bool { return member.Liveness != core.Alive })
+	}
 	t.hasSites = len(members) > 0 && members[0].Site != ""
 	t.requiresTwoSites = t.hasSites && t.hasSecondSite()
 	diskHostCount := countHosts(members, func(member core.Member) bool {
@@ -86,23 +89,21 @@ func countHosts(members []core.Member, matches func(core.Member) bool) int {
 	return core.CountHosts(slices.Values(members), len(members), matches)
 }
 
-// countDomainHosts returns no counts if one zone has nearly all hosts. The others could not hold a copy of
+// hasDominantZone reports whether one zone has nearly all hosts. The others could not hold a copy of
 // everything, and one host with a wrong zone would otherwise turn all codes into replicas.
-func countDomainHosts(members []core.Member) (hostCounts map[string]int, totalCount int) {
-	hostCounts = map[string]int{}
-	isCounted, largestCount := map[string]bool{}, 0
-	for _, member := range members {
-		if member.Role == core.Active && !isCounted[member.Host] {
-			isCounted[member.Host] = true
-			hostCounts[member.GetDomain()]++
-			largestCount = max(largestCount, hostCounts[member.GetDomain()])
-		}
+func hasDominantZone(hostCounts map[string]int) bool {
+	totalCount, largestCount := sumHostCounts(hostCounts), 0
+	for _, hostCount := range hostCounts {
+		largestCount = max(largestCount, hostCount)
 	}
-	totalCount = len(isCounted)
-	if 2*maxZoneLoad*(totalCount-largestCount) < totalCount {
-		return nil, totalCount
+	return 2*maxZoneLoad*(totalCount-largestCount) < totalCount
+}
+
+func sumHostCounts(hostCounts map[string]int) (totalCount int) {
+	for _, hostCount := range hostCounts {
+		totalCount += hostCount
 	}
-	return hostCounts, totalCount
+	return totalCount
 }
 
 // GetMember implements Members.
@@ -188,11 +189,16 @@ func (t *Topology) GetZoneLimit(scheme core.Scheme) int {
 
 // fitsZones reports whether code can be placed with at most its ParityCount of fragments in each zone.
 func (t *Topology) fitsZones(code core.Scheme) bool {
-	fragmentCount := 0
-	for _, hostCount := range t.domainHostCounts {
-		fragmentCount += min(hostCount, code.ParityCount, maxZoneLoad*code.CountBlobs()*hostCount/t.activeHostCount)
+	return t.domainHostCounts == nil || fitsHostCounts(code, t.domainHostCounts)
+}
+
+// fitsHostCounts is fitsZones for zones that have hostCounts.
+func fitsHostCounts(code core.Scheme, hostCounts map[string]int) bool {
+	fragmentCount, totalCount := 0, sumHostCounts(hostCounts)
+	for _, hostCount := range hostCounts {
+		fragmentCount += min(hostCount, code.ParityCount, maxZoneLoad*code.CountBlobs()*hostCount/totalCount)
 	}
-	return t.domainHostCounts == nil || fragmentCount >= code.CountBlobs()
+	return fragmentCount >= code.CountBlobs()
 }
 
 // GetMinCodedSize returns the size below which content keeps its replicas in any cluster: that of two fragments.

@@ -41,7 +41,7 @@ func (s *simulation) allocateName(kind string) string {
 
 func (s *simulation) newMachine() *machine {
 	host := s.allocateName("host")
-	return &machine{host: host, zone: choose(s.zones...), site: s.chooseSite()}
+	return &machine{host: host, zone: s.chooseZone(), site: s.chooseSite()}
 }
 
 // addInstance starts a process on a new machine.

@@ -24,18 +24,23 @@ var threeSites = []string{"site-a", "site-b", "site-c"}
 type siteLayout struct {
 	// sites is empty in a cluster without sites. Machines join them in turn.
 	sites []string
+	// hasEvenZones means that machines join the zones in turn too, and not at random.
+	hasEvenZones bool
 	// siteDelay is the additional one-way delay between two sites.
 	siteDelay time.Duration
 	// checksSiteLoss holds during a round in which every new content must survive the loss of a site.
 	checksSiteLoss bool
 }
 
-// drawSites adds sites to some scenarios, and gives a few of them a round in which a site is cut off.
+// drawSites adds sites to some scenarios, and gives a few of them a round in which a site is cut off, or a site or a
+// zone is stopped.
 func (s *scenario) drawSites(hasIncident bool) {
 	switch {
 	case !hasIncident && drawBool(0.06):
 		s.sites, s.initialHostCount = threeSites, choose(6, 6, 9)
 		s.rounds[0] = (*simulation).cutOffSite
+	case !hasIncident && drawBool(0.075):
+		s.drawZoneOutage()
 	case drawBool(0.15):
 		s.sites = threeSites[:choose(2, 3)]
 		disturb := s.rounds[0]
@@ -47,6 +52,13 @@ func (s *scenario) drawSites(hasIncident bool) {
 	if len(s.sites) > 0 {
 		s.siteDelay = choose(0, drawDuration(time.Millisecond, 30*time.Millisecond))
 	}
+}
+
+func (s *simulation) chooseZone() string {
+	if s.hasEvenZones {
+		return s.zones[s.nameCounts["host"]%len(s.zones)]
+	}
+	return choose(s.zones...)
 }
 
 func (s *simulation) chooseSite() string {
@@ -225,8 +237,16 @@ func (s *simulation) checkHomeLeaders(site string) error {
 	return nil
 }
 
-// isFindable reports whether a save by hash must find the content of an acknowledged save. With sites, that takes a read.
-func (s *simulation) isFindable(saved core.File) bool {
-	statFile := func(ctx context.Context, n *node.Node) (core.File, error) { return n.Volume.Stat(ctx, saved.Path) }
-	return len(s.sites) == 0 || s.runRead(saved.Path, statFile) == nil
+// watchSiteDistance returns a function that reports whether the present node of i may have measured distant sites since this
+// call. A node measures at most once in siteSampleInterval, so two samples suffice for a shorter period.
+func (i *instance) watchSiteDistance() func() bool {
+	const siteSampleInterval = 5 * time.Second
+	n, start := i.getNode(), time.Now()
+	if n == nil || len(i.sites) == 0 {
+		return func() bool { return false }
+	}
+	wasDistant := n.Endpoint.Silence().HasDistantSites()
+	return func() bool {
+		return wasDistant || n.Endpoint.Silence().HasDistantSites() || time.Since(start) >= siteSampleInterval
+	}
 }
