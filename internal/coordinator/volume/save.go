@@ -194,11 +194,19 @@ func (s *save) enterStep(next step) {
 	}
 	if next = s.applyTurns(next); next < stepCount {
 		if s.runCounts[next]++; s.runCounts[next] > maxAttempts {
-			next = s.fail(fmt.Errorf("%w: the save of %s was fenced or overtaken %d times",
-				core.ErrUnavailable, s.claim.Fingerprint, maxAttempts))
+			next = s.fail(s.newExhaustionError())
 		}
 	}
 	s.next = next
+}
+
+// newExhaustionError names the cause for which s has repeated a step maxAttempts times.
+func (s *save) newExhaustionError() error {
+	if s.runCounts[stepAwaitRepair] > maxAttempts/2 {
+		return fmt.Errorf("%w: too few hosts have confirmed the stored content with SHA-256 %s, also after %d repairs",
+			core.ErrUnavailable, s.claim.Fingerprint, min(s.runCounts[stepAwaitRepair], maxAttempts))
+	}
+	return fmt.Errorf("%w: the save of %s was fenced or overtaken %d times", core.ErrUnavailable, s.claim.Fingerprint, maxAttempts)
 }
 
 // tryReserve reports whether s has its share of the quotas, and never waits for that.
