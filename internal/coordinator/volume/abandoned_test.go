@@ -3,6 +3,7 @@ package volume_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
@@ -82,4 +84,33 @@ func TestWritersOfOnePathDoNotStarve(t *testing.T) {
 		}
 		writers.Wait()
 	})
+}
+
+func TestFirstSaveThroughANodeTakesNoFurtherRoundTrip(t *testing.T) {
+	runOfferCluster(t, func(c testCluster, _ *saveCalls) {
+		const delay = time.Millisecond
+		c.Network.SetFaults(rpctest.Faults{MinDelay: delay, MaxDelay: delay})
+		for index := range c.Nodes {
+			start := time.Now()
+			c.putFile(index, core.Path(fmt.Sprint(index)), generateData(100+index))
+			// The offer, the link, and the link's replication.
+			require.LessOrEqual(c, time.Since(start), 3*2*delay, "node %d", index)
+		}
+	})
+}
+
+func TestAbandonedWriteWithAPrefetchedTimeDoesNotUndoALaterWrite(t *testing.T) {
+	runCluster(t, func(c testCluster) {
+		time.Sleep(2 * time.Minute)                     // The leaders settle.
+		for index := 1; index < len(c.Nodes); index++ { // At most one of them leads the shard.
+			c.putFile(0, "a", []byte("initial"))
+			c.Nodes[index].Router.PrefetchLeaderTime(c.Context(), shard.Namespace, "a")
+			ctx, cancel := context.WithTimeout(context.WithValue(c.Context(), delayKey{}, true), time.Second)
+			_ = c.getVolume(index).Delete(ctx, volume.DeleteRequest{Path: "a"})
+			cancel()
+			c.putFile(0, "a", []byte("final"))
+			time.Sleep(3 * time.Second)
+			c.requireContent(0, "a", []byte("final"))
+		}
+	}, func(config *node.Config) { config.Transport = delayingTransport{config.Transport} })
 }

@@ -51,6 +51,9 @@ func (s *save) getQueueTime() time.Time { return s.queuedAt }
 func (v *Volume) runSaves(ctx context.Context, saves ...*save) {
 	current := &saveJob{job: job{ctx: ctx, trace: tracing.GetTrace(ctx)}, isBatch: len(saves) > 1}
 	current.running.Add(len(saves))
+	if len(saves) == 1 && !saves[0].isMember {
+		v.config.Router.PrefetchLeaderTime(ctx, shard.Namespace, shard.Key(saves[0].target.Path))
+	}
 	for _, s := range saves {
 		s.job = current
 		s.enterStep(s.chooseFirstStep())

@@ -42,6 +42,23 @@ func (r *replica) executeAwaitedCommands(
 	return results, &awaited.leaderTime
 }
 
+// readWriteTime returns nil unless the replica leads.
+func (r *replica) readWriteTime(ctx context.Context) *routing.WriteTime {
+	current, _ := callReplica(ctx, r, func() *routing.WriteTime {
+		if r.leadership == nil {
+			return nil
+		}
+		return new(r.leadership.advanceWriteTime())
+	})
+	return current
+}
+
+// advanceWriteTime returns a time after all earlier proposals, and before that of its next call.
+func (l *leadership) advanceWriteTime() routing.WriteTime {
+	l.writes.advanceTime(shard.Position{Term: l.term, Index: l.resizeIndex})
+	return l.writes.latest
+}
+
 // recentWrites bounds the time at which a leader last proposed an awaited command for each key.
 type recentWrites struct {
 	start time.Time
@@ -57,8 +74,7 @@ type recentWrites struct {
 // any remain.
 func (l *leadership) filterCommands(submitted *submission) bool {
 	writes, awaited := &l.writes, submitted.awaited
-	writes.advanceTime(shard.Position{Term: l.term, Index: l.resizeIndex})
-	awaited.leaderTime = writes.latest
+	awaited.leaderTime = l.advanceWriteTime()
 	kept := make([]routing.Operation, 0, len(submitted.operations))
 	for index, command := range submitted.operations {
 		if !writes.mayBeWrittenAfter(command.Key, awaited.callerTime) {

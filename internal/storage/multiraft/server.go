@@ -31,6 +31,8 @@ func (s *Store) serveRequest(ctx context.Context, received *routing.Request) (*r
 			if !current.isRecovering {
 				reply.Results = r.runQueries(ctx, &r.machine.Handlers[received.Operations[0].Code], received.Operations)
 			}
+		case len(received.Operations) == 0 && received.CallerTime != nil && current.isLeader:
+			reply.LeaderTime = r.readWriteTime(ctx)
 		case len(received.Operations) == 0:
 		case !current.isLeader:
 			r.enqueueWake()

@@ -23,6 +23,7 @@ type Request struct {
 	// Suspect, if nonzero, is a presumed leader that has not answered the router (failover.go).
 	Suspect core.NodeID
 	// CallerTime, if not nil, precedes the last check that the clients of Operations still wait (abandoned.go).
+	// Without Operations, it only asks for Response.LeaderTime.
 	CallerTime *WriteTime
 	// Origin is nil unless a Task sends the request (task_origin.go).
 	Origin *TaskOrigin

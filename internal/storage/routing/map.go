@@ -35,7 +35,9 @@ type route struct {
 	// leaderTerm is the highest term for which a replica has named a leader.
 	leaderTerm atomic.Uint64
 	// leaderTime, if not nil, is the last response.LeaderTime.
-	leaderTime     atomic.Pointer[WriteTime]
+	leaderTime atomic.Pointer[WriteTime]
+	// prefetchEnded is nil unless Router.PrefetchLeaderTime is fetching leaderTime.
+	prefetchEnded  atomic.Pointer[chan struct{}]
 	followerReads  followerReads
 	witnessHistory witnessHistory
 	window         window
@@ -96,7 +98,7 @@ func (m *Map) PresumeLeader(descriptor *shard.Descriptor, leader core.NodeID) {
 		return
 	}
 	if _, isMember := descriptor.FindReplica(leader); isMember {
-		found.leader.Store(uint64(leader))
+		found.presumeLeader(leader)
 	}
 }
 

@@ -189,6 +189,9 @@ func failCalls(kind shard.Kind, calls []*Call, cause error) {
 func (r *Router) sendAttempt(
 	ctx context.Context, deadline time.Time, target *route, calls []*Call,
 ) ([]*Call, error) {
+	if calls[0].Caller != nil {
+		target.waitForPrefetch(ctx)
+	}
 	calls, callerTime := checkCallers(target, calls)
 	if len(calls) == 0 {
 		return nil, nil
@@ -271,8 +274,8 @@ func recordResults(calls []*Call, received *Response, sentAt time.Time) (remaini
 }
 
 func (r *Router) followRedirect(target *route, received *Response) {
-	if received.Leader != 0 && received.Leader != target.getLeader() {
-		target.leader.Store(uint64(received.Leader))
+	if received.Leader != 0 {
+		target.presumeLeader(received.Leader)
 	}
 	for _, descriptor := range received.Descriptors {
 		r.shards.Update(descriptor)
