@@ -4,7 +4,7 @@
 #   measure-large-saves.sh SYSTEM CASE...
 #   measure-large-saves.sh bin/dedupvol 'native large-new --size 47MB' 's3 large-duplicate' 'registry 47000000 40'
 #
-# SYSTEM is a dedupvol binary, which runs as NODES (12) nodes, or a name of peers.sh. A CASE is "native" or "s3" and the
+# SYSTEM is a dedupvol binary or a name of peers.sh, and runs as NODES (12) nodes. A CASE is "native" or "s3" and the
 # arguments of `dedupvol bench`, or "registry BYTES COUNT [CLIENTS]", which pushes new layers as Docker does. Each prints MB/s,
 # and for the servers the CPU time and the disk writes. Those omit conversions that start after the saves.
 # "multipart BYTES COUNT [CLIENTS]" uploads through S3 as `aws s3 cp` does, in parts of 8 MiB, ten at a time.
@@ -21,7 +21,7 @@
 set -euo pipefail
 
 scripts=$(realpath "$(dirname "$0")")
-readonly system=$1 bench=${BENCH:-$scripts/../bin/dedupvol} base_port=${BASE_PORT:-11400}
+readonly system=$1 bench=${BENCH:-$scripts/../bin/dedupvol} base_port=${BASE_PORT:-11400} node_count=${NODES:-12}
 directory=$(mktemp -d "${DATA_ROOT:-$scripts/../bin}/large-saves.XXXXXX")
 server_pids=() urls=()
 
@@ -38,7 +38,7 @@ start_dedupvol() {
   local first_peer=127.0.0.1:$((base_port + 1)) number port url
   local wait_options=(--silent --fail --noproxy '*' --retry 60 --retry-delay 1 --retry-connrefused --output /dev/null)
   openssl rand -hex 32 >"$directory/secret"
-  for number in $(seq "${NODES:-12}"); do
+  for number in $(seq "$node_count"); do
     port=$((base_port + 2 * (number - 1)))
     "$system" serve --data "$directory/node-$number" --host "node-$number" --secret-file "$directory/secret" \
       --listen "127.0.0.1:$port" --peer-listen "127.0.0.1:$((port + 1))" --join "$first_peer" \
@@ -55,7 +55,7 @@ start_dedupvol() {
 
 start_peer() {
   local settings
-  settings=$(NODES=4 "$scripts/peers.sh" start "$system" "$directory")
+  settings=$(NODES=$node_count "$scripts/peers.sh" start "$system" "$directory")
   set -a
   eval "${settings/S3_ENDPOINTS=/DEDUPVOL_ENDPOINTS=}"
   set +a

@@ -9,6 +9,7 @@
 #   BASE_PORT    default 11800
 #   TMPDIR       holds the cluster and the downloads
 #   SERVE_FLAGS  further flags of the nodes
+#   SAVES_ONLY   if set, only put -r is measured
 #
 # The nodes' CPU time is counted until they are idle again, so it includes third replicas, refs and releases.
 set -euo pipefail
@@ -72,6 +73,7 @@ tar --create --directory "$tree" . | wc -c >/dev/null # fills the page cache
 printf '%s files\n%-24s %8s %9s %14s %16s\n' "$file_count" '' seconds files/s 'node ms/file' 'client ms/file'
 measure_row 'put -r, new' 1 put -r -q "$tree" trees/first
 measure_row '8 put -r, duplicates' 8 put -r -q "$tree" 'trees/duplicate-{}'
+[[ -z ${SAVES_ONLY:-} ]] || exit 0
 measure_row '4 get -r' 4 get -r -q 'trees/duplicate-{}' 'download-{}'
 diff --recursive --no-dereference "$tree" download-1
 measure_row '4 get -r, again' 4 get -r -q 'trees/duplicate-{}' 'download-{}'
