@@ -7,8 +7,8 @@
 #   PATH_COUNT      the files, of which over a third differ (default 400,000)
 #   SAVE_RATE       small saves a second beside both (default 0)
 #   MEASURES_IDLE   if set, it also measures the idle nodes before and after the repair
-#   TRACES_DRAIN    if set, it prints the progress of the drain
 #   PROFILE_PREFIX  if set, each node writes a CPU profile of the first 5 s of each phase to PROFILE_PREFIX-PHASE-NODE
+#   PROFILE_SECONDS replaces those 5 s
 #   BASE_PORT       default 11900
 #   TMPDIR          holds the cluster
 set -euo pipefail
@@ -24,12 +24,21 @@ get_cpu_milliseconds() {
   sed 's|.*|/proc/&/stat|' cluster/node-*/pid | xargs awk '{ sum += ($14 + $15) * 10 } END { print sum }'
 }
 
+# wait_until_settled excludes the compactions that follow the previous phase, for up to a minute.
+wait_until_settled() {
+  local before
+  for _ in {1..30}; do
+    before=$(get_cpu_milliseconds) && sleep 2
+    (($(get_cpu_milliseconds) - before > 100 * node_count)) || return 0
+  done
+}
+
 # start_phase NAME
 start_phase() {
   phase=$1 start=$(get_milliseconds) start_cpu=$(get_cpu_milliseconds)
   [ -z "${PROFILE_PREFIX:-}" ] || for index in $(seq "$node_count"); do
     curl --silent --header "Authorization: Bearer $DEDUPVOL_TOKEN" --output "$PROFILE_PREFIX-$phase-$index" \
-      "127.0.0.1:$((base_port + 2 * index - 2))/v1/debug/pprof/profile?seconds=5" &
+      "127.0.0.1:$((base_port + 2 * index - 2))/v1/debug/pprof/profile?seconds=${PROFILE_SECONDS:-5}" &
   done
   [ "${SAVE_RATE:-0}" = 0 ] ||
     "$dedupvol" bench --keep --heap 0 --bucket live --rate "$SAVE_RATE" --duration 10s fleet-new | grep -E '^  save' &
@@ -61,15 +70,18 @@ echo "index shards: $(query_status '[.shards[] | select(.kind == "index")] | len
 last_kept=$((node_count - node_count / 4))
 drained_blobs="[.nodes[] | select(.host[5:] | tonumber > $last_kept).blob_count] | add"
 blob_count=$(query_status "$drained_blobs")
+sleep 30 # Until then, the pacers yield to the saves of the fill.
+wait_until_settled
 start_phase drain
 # shellcheck disable=SC2046
 "$dedupvol" node drain $(seq --format node-%g $((last_kept + 1)) "$node_count") >/dev/null
-until [ "$(query_status "$drained_blobs")" = 0 ]; do
-  [ -z "${TRACES_DRAIN:-}" ] || echo "$(($(get_milliseconds) - start)) ms: $(query_status --compact-output "{blobs: ($drained_blobs), queued: .repair_queued_count}")"
-  sleep 0.2
+for percent in 10 50 90 100; do
+  wait_until "($drained_blobs) <= $((blob_count * (100 - percent) / 100))"
+  echo "drain: $percent% after $(($(get_milliseconds) - start)) ms and $(($(get_cpu_milliseconds) - start_cpu)) ms of CPU"
 done
 end_phase "$blob_count"
 measure_idle "before the repair"
+wait_until_settled
 
 blob_count=$(query_status ".nodes[] | select(.host == \"node-$last_kept\").blob_count")
 kill -KILL "$(cat "cluster/node-$last_kept/pid")" && rm "cluster/node-$last_kept/pid"
