@@ -69,6 +69,8 @@ func Open(config Config) (*pebble.DB, error) {
 	// The default scheduler polls every 100 ms, which was most of an idle node's CPU time. Without the
 	// polling, a higher concurrency limit takes effect when the next compaction ends.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	// An ingested file can then go between the keys of a file in the last level.
+	options.Experimental.IngestSplit = func() bool { return true }
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 	}

@@ -54,6 +54,14 @@ func (r *Row) AppendKey(buffer []byte, kind shard.Kind) []byte {
 	return buffer
 }
 
+// GetKeyPrefixes returns the prefixes that the Pebble key of a row shares with all rows of its table, and of its partition.
+func GetKeyPrefixes(key []byte) (table, partition []byte) {
+	if Table(key[1])&Partitioned != 0 {
+		return key[:2], key[:2+8]
+	}
+	return key[:2], key[:2]
+}
+
 func parseRow(key []byte) Row {
 	row, rest := Row{Table: Table(key[1])}, key[2:]
 	if row.Table&Partitioned != 0 {

@@ -81,11 +81,11 @@ func TestRefusedSnapshotKeepsBufferedRows(t *testing.T) {
 		c.incrementCounter("a", 5)
 		store := c.stores[1]
 		require.Zero(c, c.readStoredCounter(1, "a"))
-		table, err := store.createSnapshotTable()
+		files, err := createSnapshotFiles(&store.config)
 		require.NoError(c, err)
-		defer table.discardFile(store.config.FS)
+		defer files.discardFiles()
 		stale := store.listReplicas()[0].view.Load().state
-		require.ErrorIs(c, store.installSnapshot(c.Context(), &stale, table), core.ErrPrecondition)
+		require.ErrorIs(c, store.installSnapshot(c.Context(), &stale, files), core.ErrPrecondition)
 		c.moveLeader("", 1)
 		c.requireCounter("a", 5)
 	})

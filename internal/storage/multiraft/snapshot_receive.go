@@ -2,17 +2,11 @@ package multiraft
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -23,8 +17,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// serveSnapshot writes a snapshot to a table file, and replaces or creates the replica by ingesting
-// that file, which is atomic.
+// serveSnapshot writes a snapshot to table files, and replaces or creates the replica by ingesting
+// them, which is atomic.
 func (s *Store) serveSnapshot(ctx context.Context, header *snapshotHeader, stream *rpc.Stream) error {
 	closeStream := func() { _ = stream.Close() }
 	defer context.AfterFunc(s.group.Context(), closeStream)()
@@ -37,22 +31,22 @@ func (s *Store) serveSnapshot(ctx context.Context, header *snapshotHeader, strea
 	if err := stream.SendMessage(&codec.Empty{}); err != nil {
 		return err
 	}
-	table, err := s.createSnapshotTable()
+	files, err := createSnapshotFiles(&s.config)
 	if err != nil {
 		return err
 	}
-	defer table.discardFile(s.config.FS)
+	defer files.discardFiles()
 	for {
 		var batch rowBatch
 		if err := stream.ReceiveMessage(&batch); err != nil {
 			return err
 		}
 		if len(batch.Rows) == 0 {
-			return s.installSnapshot(ctx, &header.State, table)
+			return s.installSnapshot(ctx, &header.State, files)
 		}
 		watchdog.Reset(snapshotStallTimeout)
 		for _, row := range batch.Rows {
-			if err := table.Set(row.Key, row.Value); err != nil {
+			if err := files.addRow(row); err != nil {
 				return err
 			}
 		}
@@ -91,7 +85,7 @@ func (s *Store) checkSnapshot(incoming *fsm.State) error {
 	return nil
 }
 
-func (s *Store) installSnapshot(ctx context.Context, incoming *fsm.State, table *snapshotTable) error {
+func (s *Store) installSnapshot(ctx context.Context, incoming *fsm.State, files *snapshotFiles) error {
 	if err := s.lockRanges(ctx); err != nil {
 		return err
 	}
@@ -102,7 +96,7 @@ func (s *Store) installSnapshot(ctx context.Context, incoming *fsm.State, table 
 	}
 	err := errors.Join(s.group.Context().Err(), s.checkSnapshot(incoming))
 	if err == nil {
-		err = table.finishFile(s.config.DB, incoming, previous)
+		err = files.finishFiles(s.config.DB, incoming, previous)
 	}
 	if err != nil {
 		if previous != nil {
@@ -121,7 +115,7 @@ func (s *Store) installSnapshot(ctx context.Context, incoming *fsm.State, table 
 			return s.stopOnError(fmt.Errorf("retain the rows of shard %s: %w", previous.id, err))
 		}
 	}
-	if err := s.config.DB.Ingest(context.WithoutCancel(ctx), []string{table.path}); err != nil {
+	if err := s.config.DB.Ingest(context.WithoutCancel(ctx), files.listPaths()); err != nil {
 		return s.stopOnError(fmt.Errorf("ingest snapshot of shard %s: %w", incoming.Descriptor.ID, err))
 	}
 	// A replica that this node has no record of may still have existed on a newer disk.
@@ -138,52 +132,4 @@ func (s *Store) installSnapshot(ctx context.Context, incoming *fsm.State, table 
 	_, err = s.startReplica(*incoming, inherited)
 	s.config.Logger.Info("installed snapshot", "shard", incoming.Descriptor.ID, "index", incoming.Applied.Index)
 	return s.stopOnError(err)
-}
-
-type snapshotTable struct {
-	*sstable.Writer
-	path     string
-	isClosed bool
-}
-
-func (s *Store) createSnapshotTable() (*snapshotTable, error) {
-	path := s.config.FS.PathJoin(s.config.SnapshotDirectory, rand.Text())
-	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	table := &snapshotTable{path: path, Writer: sstable.NewWriter(objstorageprovider.NewFileWritable(file),
-		sstable.WriterOptions{TableFormat: s.config.DB.TableFormat(), FilterPolicy: bloom.FilterPolicy(10)})}
-	return table, nil
-}
-
-// finishFile adds the new state, and the deletion of the rows that db has in its range and of the log of the stopped
-// replica previous, if any. It syncs the file. Range deletions do not affect the rows in the same file.
-func (t *snapshotTable) finishFile(db *pebble.DB, incoming *fsm.State, previous *replica) error {
-	id, reader := incoming.Descriptor.ID, fsm.NewStoredReader(db, &incoming.Descriptor)
-	for own := range reader.ScanStoredSpans(reader.GetKindSpan()) {
-		reader.RecordError(t.DeleteRange(own.Lower, own.Upper))
-	}
-	var failures []error
-	if previous != nil {
-		logEnd := uint64(math.MaxUint64)
-		if previous.state.Self != incoming.Self {
-			reader.RecordError(t.Delete(fsm.MakeReplicaKey(hardStatePrefix, id)))
-		} else if term, _ := previous.storage.Term(incoming.Applied.Index); term == incoming.Applied.Term {
-			logEnd = incoming.Applied.Index + 1 // the later entries may have been acknowledged
-		}
-		failures = append(failures, t.DeleteRange(makeLogKey(id, 0), makeLogKey(id, logEnd)))
-	}
-	t.isClosed = true
-	failures = append(failures, reader.Err())
-	return errors.Join(
-		append(failures, t.Set(fsm.MakeReplicaKey(fsm.StatePrefix, id), codec.Encode(incoming)), t.Close())...)
-}
-
-// discardFile removes the file, unless Pebble has taken it. Open removes what a failure here leaves.
-func (t *snapshotTable) discardFile(fs vfs.FS) {
-	if !t.isClosed {
-		_ = t.Close()
-	}
-	_ = fs.Remove(t.path)
 }

@@ -100,13 +100,13 @@ func TestSnapshotIsNotDurableBeforeEarlierWrites(t *testing.T) {
 				store, incoming := c.stores[node], c.stores[2].listReplicas()[0].view.Load().state
 				incoming.Applied.Index++
 				incoming.Truncated = incoming.Applied
-				table, err := store.createSnapshotTable()
+				files, err := createSnapshotFiles(&store.config)
 				require.NoError(c, err)
 				// Pebble syncs by itself if the table overlaps the memtable, so that holds only a later key.
 				earlierKey := []byte{0xff}
 				require.NoError(c, store.config.DB.Flush())
 				require.NoError(c, store.config.DB.Set(earlierKey, codec.Encode(new(counter)), pebble.NoSync))
-				require.NoError(c, store.installSnapshot(c.Context(), &incoming, table))
+				require.NoError(c, store.installSnapshot(c.Context(), &incoming, files))
 				c.crashNode(node)
 				c.startNode(node)
 				require.Equal(c, incoming.Applied, c.stores[node].ListStatuses()[0].Applied)
