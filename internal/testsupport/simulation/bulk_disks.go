@@ -38,8 +38,10 @@ const (
 )
 
 var (
-	failedBulkDisk = fault{"failed --disk", onVictim(func(i *instance) { i.breakBulkDisk(choose(bulkFails, bulkFailsSyncs)) })}
-	hungBulkDisk   = fault{"hung --disk", onVictim(func(i *instance) { i.breakBulkDisk(bulkHangs) })}
+	failedBulkDisk   = fault{"failed --disk", onVictim(func(i *instance) { i.breakBulkDisk(choose(bulkFails, bulkFailsSyncs)) })}
+	hungBulkDisk     = fault{"hung --disk", onVictim(func(i *instance) { i.breakBulkDisk(bulkHangs) })}
+	restoredBulkDisk = fault{"old copy of a --disk", onVictim(restoreBulkDisk)}
+	damagedExtent    = fault{"truncated or deleted extent", onVictim(damageExtent)}
 )
 
 // bulkDiskFaults are enabled in the seeds whose nodes have bulk disks.
@@ -52,8 +54,7 @@ var bulkDiskFaults = []fault{
 	},
 	{"unmounted --disk", onVictim(unmountBulkDisk)},
 	{"replaced --disk", onVictim(replaceBulkDisk)},
-	{"old copy of a --disk", onVictim(restoreBulkDisk)},
-	{"truncated or deleted extent", onVictim(damageExtent)},
+	restoredBulkDisk, damagedExtent,
 	{"power cut at an fsync of an extent", cutPowerAtExtentSync},
 	{"swapped --disk directories", func(i *instance) { i.reconfigure(i.disk.swapBulkDisks) }},
 	{"drained --disk", drainBulkDisk},
@@ -66,8 +67,8 @@ func (s *scenario) addBulkDisks() {
 	s.tunables.Blob.ExtentSize = choose[int64](8<<10, 64<<10, 256<<10)
 	s.tunables.Blob.HotReadRate = choose(0, 0.01)
 	enabled := []fault{choose(bulkDiskFaults...), choose(bulkDiskFaults...), choose(bulkDiskFaults...)}
-	// Few seeds would otherwise reach the marks of a failed or hung disk, and of one that a new node takes over.
-	enabled = append(enabled, choose(failedBulkDisk, hungBulkDisk, hungBulkDisk))
+	// Few seeds would otherwise reach the marks of a failed, hung or rescanned disk, and of one that a new node takes over.
+	enabled = append(enabled, failedBulkDisk, hungBulkDisk, choose(damagedExtent, restoredBulkDisk))
 	if s.hasOperatorFaults {
 		enabled = append(enabled, removedMetadata)
 	}
@@ -107,8 +108,12 @@ func (d *mountedDisk) interceptBulkOperation(operation errorfs.Op, current *bulk
 	return nil
 }
 
+// breakBulkDisk usually outlasts the hang timeout.
 func (i *instance) breakBulkDisk(kind bulkFault) {
-	setTemporarily(&i.disk.bulkFaults[rand.IntN(len(bulkDirectories))], kind)
+	current := &i.disk.bulkFaults[rand.IntN(len(bulkDirectories))]
+	*current = kind
+	time.Sleep(time.Duration(choose(0, 2, 2)) * i.tunables.Blob.Disks.HangTimeout)
+	setTemporarily(current, kind)
 }
 
 func (d *disk) hasPath(path string) bool {
@@ -220,7 +225,7 @@ func drainBulkDisk(i *instance) {
 }
 
 // maintainBulkDisks is the operator's work once the faults have ended: the removal of disks that are missing
-// or drained, and the restart of a node that has given up a disk.
+// and repaired, or drained, and the restart of a node that has given up a disk.
 func (s *simulation) maintainBulkDisks() {
 	for _, i := range s.instances {
 		i.mountBulkDisks() // An old image may have one unmounted.
@@ -237,9 +242,11 @@ func (s *simulation) maintainBulkDisks() {
 			remove := func(ctx context.Context, caller *node.Node) error {
 				return caller.SetDiskRole(ctx, n.ID(), status.ID, core.Removed)
 			}
+			// The repair of a missing disk's blobs must not need its removal.
+			isRepaired := status.State == storage.Missing && (status.BlobCount == 0 || s.hasForcedRecovery)
 			if status.State != storage.Online && status.FailureCount >= storage.MaxFailureCount {
 				restartGracefully(i)
-			} else if (status.State == storage.Missing || status.Role == core.Draining) && s.runCommand(remove) == nil {
+			} else if (isRepaired || status.Role == core.Draining) && s.runCommand(remove) == nil {
 				recordMark("operator ran disk remove")
 			}
 		}

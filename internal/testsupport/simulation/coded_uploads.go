@@ -25,10 +25,18 @@ func (s *simulation) injectFaultsBesideCodedUploads(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { s.injectFaults(ctx) })
-	choose(s.instances...).saveConcurrently()
-	disturbCodedUpload(choose(s.instances...))
+	s.forceUploadsToFallBack()
 	disturbPullStorm(choose(s.instances...))
 	disturbCodedUpload(choose(s.instances...))
+}
+
+// forceUploadsToFallBack makes the index refuse the fragments of some uploads, and another lose two hosts at its seal.
+func (s *simulation) forceUploadsToFallBack() {
+	for range 2 {
+		choose(s.instances...).saveConcurrently()
+	}
+	content := s.createContent(32*blockSize + rand.IntN(4*blockSize))
+	choose(s.instances...).strikeDuringUpload(content, len(content), 2)
 }
 
 func (s *simulation) createCodedContent() []byte {
@@ -49,10 +57,15 @@ func (i *instance) saveConcurrently() {
 // disturbCodedUpload strikes other hosts in the middle or at the end of the body of a new content.
 func disturbCodedUpload(i *instance) {
 	content := i.createCodedContent()
+	i.strikeDuringUpload(content, choose(len(content), len(content)*3/4), choose(1, 1, 2, 3))
+}
+
+// strikeDuringUpload kills, stalls or pauses targetCount other hosts once the upload of content has reached offset.
+func (i *instance) strikeDuringUpload(content []byte, offset, targetCount int) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	// The faults start on this goroutine, because those of the reader end with the coordinator's process.
-	offset, reached := choose(len(content), len(content)*3/4), make(chan struct{}, 2)
+	reached := make(chan struct{}, 2)
 	running.Go(func() {
 		body := io.MultiReader(bytes.NewReader(content[:offset]), signalReader(reached), bytes.NewReader(content[offset:]))
 		i.saveNewContent(content, volume.PutRequest{
@@ -62,7 +75,7 @@ func disturbCodedUpload(i *instance) {
 	})
 	<-reached
 	others := i.shuffleOthers(i)
-	for _, target := range others[:min(len(others), choose(1, 1, 2, 3))] {
+	for _, target := range others[:min(len(others), targetCount)] {
 		running.Go(choose(
 			func() { target.restartAfter(target.killProcess) },
 			func() { holdUntil(&target.disk.stalledUntil) },

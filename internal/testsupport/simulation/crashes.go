@@ -2,12 +2,15 @@ package simulation
 
 import (
 	"context"
+	"math/rand/v2"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
@@ -25,11 +28,20 @@ type syncTrigger struct {
 // large blobs. These are a small fraction of the steps at which other faults start.
 func atBlobSync(inject func(target *instance)) func(*instance) {
 	return func(i *instance) {
+		var save sync.WaitGroup
+		defer save.Wait()
+		save.Go(func() { // It causes such an fsync, and its acknowledgement is checked.
+			time.Sleep(time.Millisecond)
+			content := i.createContent(1 + rand.IntN(2*blockSize))
+			i.sendSave(context.Background(), i.beginSave(core.Path(i.allocateName("build/new")), content))
+		})
 		if target := i.waitForBlobSync(choose("", "/segments/*", "/files-*"), syncTriggerTimeout); target != nil {
 			inject(target)
 		}
 	}
 }
+
+func failNextSync(i *instance) { setTemporarily(&i.disk.failsNextSync, true) }
 
 // waitForBlobSync returns the next instance that syncs a path of its blob store that matches pattern, or
 // nil after timeout.

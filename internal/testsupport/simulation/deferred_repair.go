@@ -18,6 +18,8 @@ import (
 func (s *simulation) stopAwaitedHosts(context.Context) {
 	recordMark("incident: awaited hosts")
 	s.waitUntil("the upgrade is finalized", s.tryFinalization)
+	s.forceUploadsToFallBack()
+	s.waitUntil("the cluster is ready", s.checkReadiness)
 	s.waitUntil("all shards have their voters", func() error { return s.checkVoters(6) })
 	s.saveTreeBesideFailedHosts()
 	var fingerprints []core.Fingerprint

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -51,6 +52,25 @@ func isolateFragmentsBeforeDuplicate(i *instance) {
 	isolated := i.selectInstances(func(other *instance) bool { return slices.Contains(holders, other.disk.node) })
 	defer i.blockRoutes("both", 1, isolated)()
 	i.sendSave(context.Background(), i.beginSave(core.Path(i.allocateName("build/new")), content))
+}
+
+// failClaimHolder kills or pauses holder during the seal of a content, while a save of it on another node waits for that.
+func failClaimHolder(holder *instance) {
+	const saveInterval = 100 * time.Millisecond
+	content := holder.createContent(blockSize + 1 + rand.IntN(2*blockSize))
+	for _, i := range holder.instances {
+		if i.disk.stalledUntil.Before(time.Now()) {
+			i.disk.stalledUntil = time.Now().Add(3 * saveInterval)
+		}
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, coordinator := range []*instance{holder, holder.shuffleOthers(holder)[0]} {
+		sent := holder.beginSave(core.Path(holder.allocateName("build/new")), content)
+		running.Go(func() { holder.sendSaveTo(context.Background(), coordinator, sent) })
+		time.Sleep(saveInterval)
+	}
+	choose(func() { holder.restartAfter(holder.killProcess) }, func() { holder.pauseProcess(drawFaultDuration()) })()
 }
 
 // corruptContent durably flips a bit in each file that has a part of content, and reports whether there is one.

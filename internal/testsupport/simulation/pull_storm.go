@@ -43,7 +43,7 @@ func disturbPullStorm(i *instance) {
 	for _, reader := range i.instances {
 		startReads(reader, stormReadsPerNode)
 	}
-	time.Sleep(rand.N(2 * stormDuration))
+	time.Sleep(rand.N(stormDuration)) // The later readers find a failed parent.
 	if drawBool(0.5) {
 		i.restartAfter(i.killProcess)
 	} else {

@@ -24,6 +24,8 @@ const (
 	jumpedClockTolerance = clockTolerance + time.Second
 )
 
+const retainedPrefix = "retained"
+
 var errRuleUnknown = errors.New("the node does not know the rule yet")
 
 // span holds the true times between which a request took effect. end is zero if it may do so at any time, or never.
@@ -63,7 +65,7 @@ func (s *simulation) startRetentionClient() *retentionClient {
 		return nil
 	}
 	c := &retentionClient{simulation: s, rule: core.Policy{
-		Prefix: core.Path(s.allocateName("retained") + "/"), MaxAge: drawDuration(time.Second, 3*time.Second),
+		Prefix: core.Path(s.allocateName(retainedPrefix) + "/"), MaxAge: drawDuration(time.Second, 3*time.Second),
 		KeepLastCount: choose(0, 1, 1, 2), IsSinceRead: drawBool(0.3),
 	}}
 	s.waitUntil("the retention rule is set", func() error {

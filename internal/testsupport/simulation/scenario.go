@@ -164,7 +164,7 @@ func drawTunables() (c node.Config) {
 	c.Shard.AreAllShardsHot = drawBool(0.5)
 	c.Blob.BlockSize, c.Blob.SegmentSize, c.Blob.ReserveBytes = blockSize, 8*blockSize, 1<<20
 	c.Blob.ScrubInterval = choose(3*time.Second, time.Minute)
-	c.Content.CacheBytes, c.Content.DefersCompression = choose[int64](0, 8<<10), drawBool(0.25)
+	c.Content.CacheBytes, c.Content.DefersCompression = choose[int64](0, 8<<10, 8<<10, 8<<10), drawBool(0.25)
 	c.Content.DefersCoding = drawBool(0.15)
 	c.Maintenance.ReclaimDelay = choose(0, 0, time.Second)
 	c.Maintenance.AuditInterval = choose(4*time.Second, 24*time.Hour, 24*time.Hour)

@@ -154,6 +154,9 @@ func (s *simulation) createCluster() {
 func (s *simulation) runRound(disturb disturbance) {
 	hostCount, _ := countDomains(s.instances)
 	s.round = round{victim: choose(s.instances...), spareHostCount: hostCount - 3, lastLossAt: s.lastLossAt}
+	if leader := s.findLeader(shard.Namespace, retainedPrefix); s.hasRetention && leader != nil && drawBool(0.5) {
+		s.victim = leader // Only the victim's clock jumps.
+	}
 	if drawBool(0.2) {
 		s.overloadEnd = time.Now().Add(s.roundDuration)
 	}

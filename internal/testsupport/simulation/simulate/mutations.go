@@ -24,8 +24,8 @@ var (
 type trial struct {
 	seed     uint64
 	mutation string
-	// cost is the seed's 1-based index times its CPU time. Trials run in ascending order of cost, because seeds differ
-	// 100-fold in CPU time, and cheap ones catch most mutations.
+	// cost is the seed's CPU time times the number of seeds that had evaluated the mutation. Trials run in ascending order
+	// of cost, because seeds differ 100-fold in CPU time, and cheap ones catch most mutations.
 	cost time.Duration
 }
 
@@ -33,8 +33,8 @@ type trial struct {
 // and evaluates the mutation's condition, since any other seed would repeat its baseline or show nothing.
 type mutationSearch struct {
 	mu sync.Mutex
-	// trialCounts has the number of started trials of each mutation that no seed has caught.
-	trialCounts   map[string]int
+	// seedCounts has, for each mutation that no seed has caught, the number of seeds that have evaluated it.
+	seedCounts    map[string]int
 	queue         []trial
 	baselineCount uint64
 	// runningBaselineCount is the number of runs that can still add to queue.
@@ -48,14 +48,14 @@ func runMutations() error {
 	if err != nil {
 		return err
 	}
-	s := &mutationSearch{trialCounts: map[string]int{}}
+	s := &mutationSearch{seedCounts: map[string]int{}}
 	s.baselineEnded.L = &s.mu
 	for _, m := range listMutations() {
 		if pattern.MatchString(m.name) {
-			s.trialCounts[m.name] = 0
+			s.seedCounts[m.name] = 0
 		}
 	}
-	if len(s.trialCounts) == 0 {
+	if len(s.seedCounts) == 0 {
 		return fmt.Errorf("no mutation matches %q", pattern)
 	}
 	var workers sync.WaitGroup
@@ -67,9 +67,9 @@ func runMutations() error {
 		})
 	}
 	workers.Wait()
-	for _, name := range slices.Sorted(maps.Keys(s.trialCounts)) {
+	for _, name := range slices.Sorted(maps.Keys(s.seedCounts)) {
 		s.err = errors.Join(s.err,
-			fmt.Errorf("mutation %s survived %d seeds, of which %d evaluated it", name, *seedCount, s.trialCounts[name]))
+			fmt.Errorf("mutation %s survived %d seeds, of which %d evaluated it", name, *seedCount, s.seedCounts[name]))
 	}
 	return s.err
 }
@@ -78,12 +78,11 @@ func runMutations() error {
 func (s *mutationSearch) takeTrial() (next trial, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.trialCounts) > 0 {
+	for len(s.seedCounts) > 0 {
 		hasSeedsLeft, baselineCost := s.baselineCount < *seedCount, time.Duration(s.baselineCount)*typicalCPUTime
 		switch {
 		case len(s.queue) > 0 && (!hasSeedsLeft || s.queue[0].cost <= baselineCost):
 			next, s.queue = s.queue[0], s.queue[1:]
-			s.trialCounts[next.mutation]++
 			return next, true
 		case hasSeedsLeft:
 			next = trial{seed: *firstSeed + s.baselineCount}
@@ -106,9 +105,9 @@ func (s *mutationSearch) recordResult(ended trial, r result) {
 		return
 	}
 	// A seed that runs out of real time shows nothing.
-	if trialCount, ok := s.trialCounts[ended.mutation]; ok && violationPattern.MatchString(r.verdict) {
-		fmt.Printf("%-44s seed %-6d trials %-4d %.110s\n", ended.mutation, ended.seed, trialCount, r.verdict)
-		delete(s.trialCounts, ended.mutation)
+	if count, ok := s.seedCounts[ended.mutation]; ok && violationPattern.MatchString(r.verdict) {
+		fmt.Printf("%-44s seed %-6d evaluated by %-4d %.110s\n", ended.mutation, ended.seed, count, r.verdict)
+		delete(s.seedCounts, ended.mutation)
 		s.queue = slices.DeleteFunc(s.queue, func(queued trial) bool { return queued.mutation == ended.mutation })
 	}
 }
@@ -122,8 +121,9 @@ func (s *mutationSearch) recordBaseline(seed uint64, r result) {
 		return
 	}
 	for _, name := range listMarks(evaluatedPattern, r.output) {
-		if _, ok := s.trialCounts[name]; ok {
-			s.queue = append(s.queue, trial{seed, name, time.Duration(seed-*firstSeed+1) * r.cpuTime})
+		if _, ok := s.seedCounts[name]; ok {
+			s.seedCounts[name]++
+			s.queue = append(s.queue, trial{seed, name, time.Duration(s.seedCounts[name]) * r.cpuTime})
 		}
 	}
 	slices.SortStableFunc(s.queue, func(a, b trial) int { return cmp.Compare(a.cost, b.cost) })
