@@ -131,11 +131,15 @@ func TestCodedUploadContinuesWithoutFailedHosts(t *testing.T) {
 	for name, test := range map[string]struct {
 		failedCount int
 		options     []nodetest.Option
-		isCoded     bool
+		// zone, with options, is that of the failed hosts. Zone 2 has no spare host.
+		zone             int
+		isCoded          bool
+		placeholderCount int
 	}{
-		"with the margin":    {failedCount: 1, isCoded: true},
-		"without the margin": {failedCount: 2},
-		"without a zone":     {failedCount: 1, options: []nodetest.Option{assignThreeZones}},
+		"with the margin":           {failedCount: 1, isCoded: true, placeholderCount: 1},
+		"with spare hosts":          {failedCount: 2, isCoded: true},
+		"with a spare in a zone":    {failedCount: 1, options: []nodetest.Option{assignThreeZones}, zone: 1, isCoded: true},
+		"without a spare in a zone": {failedCount: 1, options: []nodetest.Option{assignThreeZones}, zone: 2},
 	} {
 		for _, isPause := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, pause=%t", name, isPause), func(t *testing.T) {
@@ -143,7 +147,9 @@ func TestCodedUploadContinuesWithoutFailedHosts(t *testing.T) {
 					data, start := generateData(100*codedBlockSize), time.Now()
 					var failed []int
 					_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut(data, func() {
-						failed = c.listUploadHosts()[:test.failedCount]
+						failed = slices.DeleteFunc(c.listUploadHosts(), func(position int) bool {
+							return test.options != nil && position%3 != test.zone
+						})[:test.failedCount]
 						for _, position := range failed {
 							if isPause {
 								c.Network.Pause(c.Addresses[position])
@@ -154,7 +160,12 @@ func TestCodedUploadContinuesWithoutFailedHosts(t *testing.T) {
 					}))
 					require.NoError(c, err)
 					require.Less(c, time.Since(start), 8*time.Second)
-					require.Equal(c, test.isCoded, len(c.lookUpEntry(data).Replicas) == 0)
+					listed := c.lookUpEntry(data)
+					require.Equal(c, test.isCoded, len(listed.Replicas) == 0)
+					if test.isCoded {
+						sealed := slices.DeleteFunc(listed.Encoding.Fragments, core.Location.IsPlaceholder)
+						require.GreaterOrEqual(c, len(sealed), 9-test.placeholderCount)
+					}
 					c.requireContent(0, "file", data)
 
 					for _, position := range failed {
@@ -175,7 +186,7 @@ func TestCodedUploadContinuesWithoutFailedHosts(t *testing.T) {
 	}
 }
 
-// Two seals are late, so the save waits before it falls back. The hosts delete their pending fragments in that time.
+// Three seals are late and only two hosts are spare, so the save waits before it falls back. The hosts delete their pending fragments in that time.
 func TestFallbackToReplicasOutlastsThePendingFragments(t *testing.T) {
 	var slowHosts sync.Map
 	runCodingCluster(t, func(c testCluster) {
@@ -192,13 +203,13 @@ func TestFallbackToReplicasOutlastsThePendingFragments(t *testing.T) {
 			}
 		}
 		_, err := c.getVolume(0).Put(c.Context(), newInterruptedPut(data, func() {
-			for _, position := range c.listUploadHosts()[:2] {
+			for _, position := range c.listUploadHosts()[:3] {
 				slowHosts.Store(fmt.Sprint("host-", position), nil)
 			}
 			time.AfterFunc(2*time.Second, deleteFragments)
 		}))
 		require.NoError(c, err)
-		require.EqualValues(c, 7, deletedCount.Load())
+		require.EqualValues(c, 6, deletedCount.Load())
 		c.requireContent(0, "file", data)
 	}, delayBlobSyncs(func(config *node.Config) time.Duration {
 		if _, isSlow := slowHosts.Load(config.Host); isSlow {

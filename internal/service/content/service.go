@@ -78,13 +78,15 @@ func New(config Config) *Service {
 	downloads := download.New(local, fragments, config.CacheBytes)
 	uploads := upload.New(local, downloads,
 		upload.Options{DefersCompression: config.DefersCompression, DefersCoding: config.DefersCoding})
+	coder := coding.New(local, fragments, downloads, uploads)
+	uploads.RebuildFragments = coder.RebuildUrgently
 	prober := probe.New(local)
 	return &Service{
 		Host:       local,
 		Placer:     local.Placer,
 		Uploader:   uploads,
 		Downloader: downloads,
-		Coder:      coding.New(local, fragments, downloads, uploads),
+		Coder:      coder,
 		Prober:     prober,
 		Offerer:    upload.NewOfferer(uploads, prober),
 		Fragments:  fragments,

@@ -26,19 +26,25 @@ func estimatePullDuration(size int64) time.Duration {
 	return fallbackDelay + time.Duration(size/(pullBytesPerSecond/1000))*time.Millisecond
 }
 
-// sealCoded returns the fragments if a save may be acknowledged with them. Otherwise it returns replicas, which their
-// hosts decode from the sealed fragments.
+// sealCoded returns the fragments if a save may be acknowledged with them, if necessary after a rebuild. Otherwise it
+// returns replicas, which their hosts decode from the sealed fragments.
 func (u *Upload) sealCoded(ctx context.Context) Sealed {
 	if err := u.coded.finishStream(ctx); err != nil {
 		return newSealFailure(u.fingerprint, err)
 	}
 	u.shrinkCodingMemory(int64(len(u.coded.fragments)) * blobrpc.StreamCost)
-	sealed, isSufficient := u.coded.sealFragments(ctx, core.Content{Fingerprint: u.fingerprint, Size: u.size})
+	content := core.Content{Fingerprint: u.fingerprint, Size: u.size}
+	sealed, isSufficient := u.coded.sealFragments(ctx, content)
 	if sealed.Err != nil {
 		return newSealFailure(u.fingerprint, sealed.Err)
 	}
-	if isSufficient && !u.requiresReplicas {
-		return sealed
+	if !u.requiresReplicas {
+		if isSufficient {
+			return sealed
+		}
+		if completed, isComplete := u.coded.rebuildPlaceholders(ctx, content, sealed); isComplete {
+			return completed
+		}
 	}
 	coverage.Mark("coded upload fell back to replicas")
 	coded := u.coded
@@ -81,7 +87,11 @@ func (s *codedStream) sealFragments(ctx context.Context, content core.Content) (
 	if len(sealed.Blobs) < scheme.DataCount {
 		return Sealed{Err: s.describeFailures()}, false
 	}
-	// The hosts have confirmed their names, which the membership may no longer show.
+	return sealed, s.canAcknowledgeHosts(core.ListNodes(sealed.Blobs), hostNames)
+}
+
+// canAcknowledgeHosts also checks the names that the hosts of nodes have confirmed, which the membership may no longer show.
+func (s *codedStream) canAcknowledgeHosts(nodes []core.NodeID, hostNames []string) bool {
 	slices.Sort(hostNames)
-	return sealed, len(slices.Compact(hostNames)) == len(sealed.Blobs) && s.canAcknowledge(core.ListNodes(sealed.Blobs))
+	return len(slices.Compact(hostNames)) == len(nodes) && s.canAcknowledge(nodes)
 }

@@ -26,6 +26,8 @@ type codedStream struct {
 	fragments []*fragmentUpload
 	queue     chan operation
 	isClosed  bool
+	// hasRebuilt is set by the first rebuildPlaceholders.
+	hasRebuilt bool
 
 	// The goroutine owns these fields until it closes ended.
 	ended   chan struct{}
