@@ -161,9 +161,6 @@ func (c *completion) concatenateParts(open upload) (core.File, error) {
 	if err := c.addObjectChecksum(&target.Attributes, open, c.list, parts); err != nil {
 		return core.File{}, err
 	}
-	if volume.HasTrial("etag") {
-		volume.ApplyETagTrial(&target, parts)
-	}
 	whole, err := uploads.Concatenate(c.ctx, c.session, target, parts)
 	if errors.Is(err, core.ErrContentMissing) {
 		err = invalidPart.errorf("a part was replaced during the completion: %v", err)

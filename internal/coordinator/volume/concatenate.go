@@ -29,9 +29,6 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 	if err := v.validateTarget(&target); err != nil {
 		return SaveResult{}, err
 	}
-	if result, isSaved := v.saveAssembly(ctx, target, parts); isSaved {
-		return result, nil
-	}
 	listHash, size := sha256.New(), int64(0)
 	listHash.Write([]byte(aliasPrefix))
 	resolved := batching.Map(parts, ResolvePart)

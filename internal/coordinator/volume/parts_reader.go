@@ -63,9 +63,6 @@ func (v *Volume) openParts(ctx context.Context, parts []core.File) *partsReader 
 }
 
 func (v *Volume) openPart(ctx context.Context, part core.File, keepsFrames bool) (io.ReadCloser, error) {
-	if kept, isKept := keptParts.LoadAndDelete(part.Fingerprint); isKept {
-		return kept.(*keptPart), nil
-	}
 	located, isRange := ParsePartRange(part)
 	if !isRange {
 		return v.openContent(ctx, part.Fingerprint, Range{Length: part.Size, keepsFrames: keepsFrames})

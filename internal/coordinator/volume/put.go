@@ -17,14 +17,7 @@ const stagedClaimTimeout = time.Second
 
 // Put saves a body.
 func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error) {
-	var finishTrials func(core.File)
-	if request.SourcePrefix != "" {
-		finishTrials = v.startTrials(&request)
-	}
 	result, err := v.putBody(ctx, &request)
-	if finishTrials != nil && err == nil {
-		finishTrials(result.File)
-	}
 	if request.SourcePrefix != "" && errors.Is(err, errKeyReused) {
 		return v.recallPart(ctx, &request)
 	}
