@@ -38,15 +38,15 @@ func (u *Upload) sealCoded(ctx context.Context) Sealed {
 	if sealed.Err != nil {
 		return newSealFailure(u.fingerprint, sealed.Err)
 	}
+	if isSufficient && !u.requiresReplicas {
+		return sealed
+	}
+	coverage.Mark("coded upload needed a rebuild or replicas")
 	if !u.requiresReplicas {
-		if isSufficient {
-			return sealed
-		}
 		if completed, isComplete := u.coded.rebuildPlaceholders(ctx, content, sealed); isComplete {
 			return completed
 		}
 	}
-	coverage.Mark("coded upload fell back to replicas")
 	coded := u.coded
 	u.coded = nil
 	run := u.sealSessions(ctx, sealed.Encoding)
