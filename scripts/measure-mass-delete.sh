@@ -5,6 +5,7 @@
 #
 #   PATH_COUNT    the paths to delete (default 1,000,000)
 #   SECONDS_EACH  the length of the second measurement (default 60). It ends rm -r if that takes longer.
+#   ROUNDS        the pairs of measurements on one cluster (default 1). Each continues with the remaining paths.
 #   LOAD_CPUS     the cores of the clients, such as 24-31; start the script under taskset with 8 others
 #   BASE_PORT     default 11800
 #   TMPDIR        holds the cluster
@@ -30,9 +31,11 @@ for _ in $(seq 120); do
   sleep 1
 done
 run_saves 10 >/dev/null
-echo "alone" && run_saves 10
-file_count=$(count_files)
-(TIMEFORMAT='rm -r ended after %R s' && time timeout "$duration" "${client[@]}" rm -r old/ >/dev/null) &
-echo "beside rm -r" && run_saves "$duration"
-wait
-echo "deleted about $((file_count + 100 * duration - $(count_files))) paths"
+for _ in $(seq "${ROUNDS:-1}"); do
+  echo "alone" && run_saves 10
+  file_count=$(count_files)
+  (TIMEFORMAT='rm -r ended after %R s' && time timeout "$duration" "${client[@]}" rm -r old/ >/dev/null) &
+  echo "beside rm -r" && run_saves "$duration"
+  wait
+  echo "deleted about $((file_count + 100 * duration - $(count_files))) paths"
+done
