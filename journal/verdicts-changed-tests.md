@@ -81,7 +81,8 @@ A model that wrote none of it read these changes, up to the commit "Explain an o
 |---|---|---|
 | Offers, notices | Two each. Seed 3 catches those of notices. `offer-links-one-replica` now needs seed 324, and fails the new `TestOfferDoesNotRelyOnOneIntactReplica` in 6 of 10 runs. | The early removal of a notice is a mutation of the model, and fails `TestLateCommitListsThreeReplicasAndItsNoticeIsRemoved`. |
 | Deferred repair | Three | Batched repairs of small replicas |
-| Sites | Four | Partial sums, whose result must match the cell's checksum, and the detached `Commit`, which a lost `Commit` already resembles |
+| Sites | Four, and later `detached-commit-beside-a-link-without-blobs`, which seed 35 catches | Partial sums, whose result must match the cell's checksum |
 | Eviction, kept files | Nine, each caught within 43 seeds once `eviction.patch` applies | One limit for several rules under a quota. The simulated cache has no quota. |
 | Responses on the caller's connection | None | The simulated network has no return path, though it reorders messages. `TestReplyTakesTheLastAcceptedPathFromVersion5` fails without the gate. |
-| Shared entries, later repetitions | None | They change only the timing. |
+| Shared entries, later repetitions | Two were added later: seed 18 catches `shared-entry-mixes-up-results`, and seed 21 `shared-entry-answered-early`. | The repetitions change only the timing. |
+| Refusals of a router | `overload-sends-a-refused-command`, at seed 59 | A router that refuses a repeated attempt as if it had sent none. Two searches of a few minutes each on busy cores did not catch that mutation, and we dropped it. |
