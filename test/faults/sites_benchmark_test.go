@@ -3,6 +3,7 @@ package faults_test
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,4 +60,52 @@ func BenchmarkSites(b *testing.B) {
 			b.ReportMetric(float64(slowCount), "slow-verdicts")
 		})
 	}
+}
+
+// BenchmarkRebuildBetweenSites kills one of 15 hosts, and divides all payload between the three data centers during its repair
+// by the bytes that it stored. The nodes know those as zones or as sites.
+func BenchmarkRebuildBetweenSites(b *testing.B) {
+	for _, labels := range []string{"zones", "sites"} {
+		b.Run(labels, func(b *testing.B) {
+			config := testcluster.Config{
+				NodeCount: 5 * siteCount, SiteCount: siteCount, Faults: &faultinject.Config{},
+				ServeFlags: []string{"--content-cache=0", "--repair-delay=" + testcluster.DeadTimeout.String()},
+			}
+			if labels == "zones" {
+				config.SiteCount, config.ZoneCount = 0, siteCount
+			}
+			cluster, files := testcluster.Start(b, config), fileSet{}
+			for _, node := range cluster.Nodes {
+				files[node.Name] = testcluster.GenerateContent(node.Name, 32<<20)
+				require.NoError(b, node.PutFile(b.Context(), node.Name, files[node.Name]))
+			}
+			require.Equal(b, "rs(8,4)", cluster.WaitForTolerance(2).Scheme)
+			victim := cluster.Nodes[len(cluster.Nodes)-1]
+			lostBytes := victim.GetReport().Usage.ContentBytes
+			victim.Kill()
+			initialBytes := countBytesBetweenDomains(cluster.ListRunningNodes())
+			for _, content := range files {
+				testcluster.WaitUntil(b, func() error {
+					isListed := slices.Contains(cluster.WaitForScheme(content, "rs(8,4)"), victim)
+					return testcluster.Checkf(!isListed, "an entry still lists %s", victim.Name)
+				})
+			}
+			sentBytes := countBytesBetweenDomains(cluster.ListRunningNodes()) - initialBytes
+			b.ReportMetric(float64(lostBytes)/1e6, "rebuilt-MB")
+			b.ReportMetric(float64(sentBytes)/float64(lostBytes), "bytes-between-sites/byte")
+			files.verifyThrough(b, cluster.Nodes[0])
+		})
+	}
+}
+
+func countBytesBetweenDomains(nodes []*testcluster.Node) (byteCount int64) {
+	for _, node := range nodes {
+		byteCounts := node.GetReport().PeerByteCounts
+		for _, peer := range nodes {
+			if peer.Site != node.Site || peer.Zone != node.Zone {
+				byteCount += byteCounts[peer.PeerAddress]
+			}
+		}
+	}
+	return byteCount
 }

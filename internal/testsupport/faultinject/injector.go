@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/rpc"
 	"os"
@@ -87,6 +88,9 @@ type Report struct {
 	Usage            blob.Usage
 	Epoch            core.Epoch
 	ClaimWaiterCount int64
+	// PeerByteCounts has, for each peer address, the payload of this node's messages, and that of its calls and streams in
+	// both directions.
+	PeerByteCounts map[string]int64
 }
 
 // Injector is the net/rpc service that controls the faults of one process.
@@ -95,8 +99,9 @@ type Injector struct {
 	node        *node.Node
 	syncedSizes syncedSizes
 
-	mu       sync.Mutex
-	counters Counters
+	mu             sync.Mutex
+	counters       Counters
+	peerByteCounts map[string]int64
 }
 
 // OpenNode is node.Open with the faults of the Config in EnvironmentVariable.
@@ -107,7 +112,7 @@ func OpenNode(nodeConfig node.Config) (*node.Node, error) {
 		return nil, fmt.Errorf("decode %s: %w", EnvironmentVariable, err)
 	}
 	inspectMessages(nodeConfig.Directory)
-	injector, clock := &Injector{}, nodeConfig.Clock
+	injector, clock := &Injector{peerByteCounts: map[string]int64{}}, nodeConfig.Clock
 	injector.settings.Store(&config.Settings)
 	nodeConfig.Transport = &faultyTransport{
 		Transport: nodeConfig.Transport, injector: injector, delayQueues: map[string]chan delayedMessage{},
@@ -151,8 +156,16 @@ func (i *Injector) GetReport(_ struct{}, report *Report) error {
 		Node: i.node.ID(), Shards: i.node.Shards.ListStatuses(), Usage: i.node.Blobs.GetUsage(),
 		Epoch: i.node.Endpoint.Epochs().Now(), ClaimWaiterCount: i.node.Volume.CountClaimWaiters(),
 	}
-	i.updateCounters(func(counters *Counters) { report.Counters = *counters })
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	report.Counters, report.PeerByteCounts = i.counters, maps.Clone(i.peerByteCounts)
 	return nil
+}
+
+func (i *Injector) countPeerBytes(address string, byteCount int) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.peerByteCounts[address] += int64(byteCount)
 }
 
 func (i *Injector) updateCounters(update func(*Counters)) {

@@ -43,6 +43,7 @@ func (t *faultyTransport) Call(ctx context.Context, address string, request []by
 	}
 	t.delayFrame(ctx, address)
 	response, err := t.Transport.Call(ctx, address, request)
+	t.injector.countPeerBytes(address, len(request)+len(response))
 	t.delayFrame(ctx, address)
 	if err == nil && isMatch && breakpoint.IsAfter {
 		err = t.injector.waitAtBreakpoint(ctx, breakpoint, address)
@@ -54,10 +55,12 @@ func (t *faultyTransport) Call(ctx context.Context, address string, request []by
 }
 
 func (t *faultyTransport) Send(address string, message []byte) {
+	t.injector.countPeerBytes(address, len(message))
 	t.sendUnlessBlocked(address, func() { t.Transport.Send(address, message) })
 }
 
 func (t *faultyTransport) Reply(address string, path rpc.ReturnPath, message []byte) {
+	t.injector.countPeerBytes(address, len(message))
 	t.sendUnlessBlocked(address, func() { t.Transport.(rpc.DuplexTransport).Reply(address, path, message) })
 }
 
@@ -99,11 +102,13 @@ func (s *faultyStream) SendFrame(kind byte, payload []byte) error {
 	if err := s.transport.waitToSend(s.ctx, s.address); err != nil {
 		return err
 	}
+	injector.countPeerBytes(s.address, len(payload))
 	return s.FrameStream.SendFrame(kind, payload)
 }
 
 func (s *faultyStream) ReceiveFrame(buffer []byte) (byte, []byte, error) {
 	kind, payload, err := s.FrameStream.ReceiveFrame(buffer)
+	s.transport.injector.countPeerBytes(s.address, len(payload))
 	if waitErr := s.transport.waitToReceive(s.ctx, s.address); waitErr != nil {
 		return 0, nil, waitErr
 	}
