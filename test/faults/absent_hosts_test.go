@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/test/testcluster"
@@ -43,12 +44,19 @@ func TestRestartBesideAbsentHosts(t *testing.T) {
 		"one of four":        {testcluster.Config{NodeCount: 4}, 1},
 		"two of eight":       {testcluster.Config{NodeCount: 8}, 2},
 		"one of three zones": {testcluster.Config{NodeCount: 9, ZoneCount: 3}, 3},
+		"one of three sites": {
+			testcluster.Config{NodeCount: 9, SiteCount: siteCount, ZoneCount: 2, SiteRoundTrip: 20 * time.Millisecond}, 3,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h := startConfiguredHarness(t, *firstSeed, test.config)
 			candidates := h.findNodes(h.WaitUntilHealthy().Shards[0].Voters)
-			if test.config.ZoneCount > 0 {
+			switch {
+			case test.config.SiteCount > 0:
+				h.waitForSiteTolerance()
+				candidates = h.listSiteNodes(h.Nodes[0].Site)
+			case test.config.ZoneCount > 0:
 				isElsewhere := func(node *testcluster.Node) bool { return node.Zone != h.Nodes[0].Zone }
 				candidates = slices.DeleteFunc(h.ListRunningNodes(), isElsewhere)
 			}
