@@ -39,10 +39,16 @@ A duplicate now adds a replica instead of a fragment. The first version added tw
 
 A conversion that waits for suspect hosts no longer starts, which also ended the `repair_failing` of a zone's maintenance.
 
+## The voters
+
+The voters move to the two remaining sites, three to each, so that those tolerate further failures. Each quorum of four then has a voter in both, and the forced recovery after the loss of one finds every write.
+
+If a remaining site had only two hosts, the other got four voters, and could acknowledge writes by itself. A dead voter now stays in that case. The shard then serves without one further host instead of two, and
+loses nothing. Zones have no such rule, since a save there is not promised to be in two of them at its acknowledgement.
+
 ## What remains
 
-- The voters still move to the two remaining sites, three to each, so that those tolerate further failures. The loss of one then needs a forced recovery. Each quorum of four had a voter in both, so that loses no write.
-  If a remaining site has only two hosts, the other has four voters, and the last writes can be lost with it.
+- Until the voters have moved back, the loss of a second site needs a forced recovery.
 - With two zones and one absent, nothing can survive the loss of the other, and repairs proceed as before.
 
 ## Checks
@@ -50,4 +56,4 @@ A conversion that waits for suspect hosts no longer starts, which also ended the
 | Check | Result |
 |---|---|
 | Twelve processes in three sites, and in three zones: one is stopped until no entry lists it, and a second is destroyed before it starts again | Before the fix, both lost files. With it, 10 of 10 runs of each read all. |
-| The simulation stops a site or a zone in 5% of the seeds, and computes from the entries which zones each content depends on | `repair-unlists-an-absent-zone` removes the check, and `code-ignores-an-absent-zone` the choice of the code. Both are caught. |
+| The simulation stops a site or a zone in 5% of the seeds, and computes from the entries which zones each content depends on | `repair-unlists-an-absent-zone` removes the check, `code-ignores-an-absent-zone` the choice of the code, and `voters-of-an-absent-site-move-to-one-site` the rule for voters. All are caught. |

@@ -131,7 +131,7 @@ func (p *planInput) planAction() action {
 	case len(voters) <= target && p.destination == nil && canHandOver && isLeaderAway && !p.isAway(p.members[successor]):
 		coverage.Mark("leader returned to its home site")
 		return action{operation: transferLeadership, node: successor, isOptional: true}
-	case isShort:
+	case isShort, len(voters) > target && p.keepsWorstVoter(voters):
 		return action{}
 	case len(voters) > target:
 		if worst := p.chooseWorstVoter(voters); !p.mayCatchUp(worst) {
@@ -265,7 +265,7 @@ func (p *planInput) getLoad(member core.Member) int {
 // the other voters that run, because a move within a host needs a joint configuration. A relocation reaches the
 // leader's zone last, because a candidate there may displace the leader.
 func (p *planInput) chooseCandidate(kept, voters []core.Member) (core.Member, bool) {
-	return p.chooseCandidateFunc(kept, voters, func(core.Member) bool { return true })
+	return p.chooseCandidateFunc(kept, voters, func(member core.Member) bool { return !p.keepsWorstVoter(voters, member) })
 }
 
 // chooseCandidateFunc is chooseCandidate among the members that isEligible accepts.

@@ -1,6 +1,7 @@
 package volume_test
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -43,4 +46,36 @@ func TestSaveWaitsForAReplicaInASecondSite(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The six hosts that remain could take all voters, but four of those would be in one site.
+func TestNoSiteGetsAMajorityOfVotersWhileAnotherIsDead(t *testing.T) {
+	const sites = "aaaabbccccc"
+	synctest.Test(t, func(t *testing.T) {
+		c := testCluster{t, nodetest.Start(t, len(sites), nodetest.AssignSites(sites), func(config *node.Config) {
+			config.DeadTimeout = 10 * time.Second
+		})}
+		requireVoterCounts := func(expected map[string]int) {
+			time.Sleep(4 * time.Minute)
+			for _, descriptor := range c.Nodes[0].Router.Map().List(shard.Namespace) {
+				voterCounts := map[string]int{}
+				for _, replica := range descriptor.Replicas {
+					member, _ := c.Nodes[0].Mirror.GetMember(replica.Node)
+					voterCounts[member.Site]++
+				}
+				require.Equal(t, expected, voterCounts)
+			}
+		}
+		requireVoterCounts(map[string]int{"a": 2, "b": 2, "c": 2})
+		var stopped []core.NodeID
+		for position := strings.Index(sites, "c"); position < len(sites); position++ {
+			stopped = append(stopped, c.Nodes[position].ID())
+			c.StopNode(position)
+		}
+		requireVoterCounts(map[string]int{"a": 3, "b": 2, "c": 1})
+		for _, id := range stopped {
+			require.NoError(t, c.Nodes[0].DrainMember(t.Context(), id))
+		}
+		requireVoterCounts(map[string]int{"a": 4, "b": 2})
+	})
 }

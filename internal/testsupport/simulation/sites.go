@@ -24,8 +24,8 @@ var threeSites = []string{"site-a", "site-b", "site-c"}
 type siteLayout struct {
 	// sites is empty in a cluster without sites. Machines join them in turn.
 	sites []string
-	// hasEvenZones means that machines join the zones in turn too, and not at random.
-	hasEvenZones bool
+	// siteOrder and zoneOrder, if not empty, give each machine its site and its zone in turn.
+	siteOrder, zoneOrder []string
 	// siteDelay is the additional one-way delay between two sites.
 	siteDelay time.Duration
 	// checksSiteLoss holds during a round in which every new content must survive the loss of a site.
@@ -55,8 +55,8 @@ func (s *scenario) drawSites(hasIncident bool) {
 }
 
 func (s *simulation) chooseZone() string {
-	if s.hasEvenZones {
-		return s.zones[s.nameCounts["host"]%len(s.zones)]
+	if len(s.zoneOrder) > 0 {
+		return s.zoneOrder[s.nameCounts["host"]%len(s.zoneOrder)]
 	}
 	return choose(s.zones...)
 }
@@ -64,6 +64,9 @@ func (s *simulation) chooseZone() string {
 func (s *simulation) chooseSite() string {
 	if len(s.sites) == 0 {
 		return ""
+	}
+	if len(s.siteOrder) > 0 {
+		return s.siteOrder[s.nameCounts["host"]%len(s.siteOrder)]
 	}
 	return s.sites[s.nameCounts["host"]%len(s.sites)]
 }

@@ -13,14 +13,19 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
 
-// drawZoneOutage makes the first round stopZone, in three sites or three zones of equal size.
+// drawZoneOutage makes the first round stopZone, in three sites or three zones.
 func (s *scenario) drawZoneOutage() {
-	if s.hasEvenZones = drawBool(0.5); s.hasEvenZones {
-		s.zones = []string{"zone-a", "zone-b", "zone-c"}
+	names, order := threeSites, &s.siteOrder
+	if drawBool(0.4) {
+		names, order = []string{"zone-a", "zone-b", "zone-c"}, &s.zoneOrder
+		s.zones = names
 	} else {
-		s.sites = threeSites
+		s.sites = names
 	}
-	s.rounds[0], s.initialHostCount = (*simulation).stopZone, choose(8, 9, 9, 12)
+	for position, hostCount := range choose([]int{3, 3, 2}, []int{3, 3, 3}, []int{4, 4, 2}, []int{4, 4, 2}, []int{4, 4, 4}) {
+		*order = append(*order, slices.Repeat(names[position:position+1], hostCount)...)
+	}
+	s.rounds[0], s.initialHostCount = (*simulation).stopZone, len(*order)
 	s.tunables.DeadTimeout, s.tunables.RepairDelay = 2*time.Second, time.Second
 }
 
@@ -71,8 +76,27 @@ func (s *simulation) stopZone(context.Context) {
 	s.checkService(running, "while a zone is stopped")
 	saveNewContents()
 	waitForTolerance(stopped)
+	if len(s.sites) > 0 {
+		time.Sleep(3 * s.tunables.Balance.CheckInterval) // The voters are being replaced.
+		s.checkSiteMajorities(running)
+	}
 	runOnEach(stopped, (*instance).startAfterDelay)
 	waitForTolerance(nil)
+}
+
+// checkSiteMajorities requires that no site can commit a write without another.
+func (s *simulation) checkSiteMajorities(running []*instance) {
+	for _, i := range running {
+		for _, status := range i.getNode().Shards.ListStatuses() {
+			voters, voterCounts := listVoters(status.Descriptor), map[string]int{}
+			for _, voter := range voters {
+				voterCounts[s.findInstance(voter).machine.site]++
+			}
+			if status.IsLeader && !status.Descriptor.IsJoint() && 2*slices.Max(slices.Collect(maps.Values(voterCounts))) > len(voters) {
+				s.reportViolation("a site has a majority of the voters %v of shard %s", voterCounts, status.Descriptor.ID)
+			}
+		}
+	}
 }
 
 // checkZoneDependencies requires that the listed blobs of each of fingerprints that has refs survive the loss of any zone.
