@@ -71,12 +71,12 @@ func (h *harness) crashRepeatedly() {
 // The final listing would show its path.
 func (h *harness) killAgent() {
 	source := filepath.Join(h.Directory, "agent-input")
-	content := workload.Content{Seed: h.random.Uint64(), Size: 8 << 20}.Generate()
+	content := workload.Content{Seed: h.random.Uint64(), Size: 24 << 20}.Generate()
 	require.NoError(h.t, os.WriteFile(source, content, 0o600))
 	proxy, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(h.t, err)
 	defer proxy.Close()
-	go forwardConnections(proxy, strings.TrimPrefix(h.chooseNode().URL, "http://"), 6<<20)
+	go forwardConnections(proxy, strings.TrimPrefix(h.chooseNode().URL, "http://"), 22<<20) // Coding starts after 8 MiB.
 	agent := h.NewCommand("put", source, workload.Prefix+"killed-agent")
 	agent.Env = append(agent.Env, "DEDUPVOL_ENDPOINTS=http://"+proxy.Addr().String())
 	require.NoError(h.t, agent.Start())
@@ -85,7 +85,8 @@ func (h *harness) killAgent() {
 		require.ErrorContains(h.t, agent.Wait(), "killed")
 	}()
 	testcluster.WaitUntil(h.t, func() error {
-		return testcluster.Checkf(len(h.ListHolders(content[:1<<20])) > 0, "no disk has the first block of the upload")
+		// A coded upload divides each block among its fragments, so only the start is contiguous.
+		return testcluster.Checkf(len(h.ListHolders(content[:4<<10])) > 0, "no disk has the start of the upload")
 	})
 }
 
