@@ -29,19 +29,33 @@ func (h *harness) removeDuringSave(step faultinject.Step) {
 	h.waitForRepair()
 }
 
-// tryRemovalDuringSave drains the second host of an upload, lets the upload seal there, and runs
+// tryRemovalDuringSave drains a host of an upload other than its coordinator, lets the upload seal there, and runs
 // `node remove` before step names that blob. It reports whether the save was suspended throughout a
 // successful removal, and was then acknowledged.
 func (h *harness) tryRemovalDuringSave(step faultinject.Step) bool {
 	path := fmt.Sprint("removal/", h.random.Uint64())
-	content := testcluster.GenerateContent(path, 6<<20)
+	size, holderCount := int64(6<<20), 2
+	if len(h.Nodes) >= codedHostCount { // Coding starts after 8 MiB, and only the first fragment has the body's start.
+		size, holderCount = 24<<20, 1
+		step = faultinject.StepCommitAndLink // A coded save sends no Link before its Commit has been answered.
+	}
+	content := testcluster.GenerateContent(path, int(size))
 	fingerprint := testcluster.HashContent(content)
 	indexLeader := findLeader(h.t, h.Cluster, shard.Index, string(fingerprint[:]))
 	coordinator := h.chooseOtherNode(indexLeader, findLeader(h.t, h.Cluster, shard.Namespace, path))
-	save := startUpload(h.t, coordinator, path, content)
-	require.NoError(h.t, save.sendBytes(5<<20))
-	holders := h.WaitForHolders(content[:1<<20], 2)
-	victim := holders[slices.IndexFunc(holders, func(node *testcluster.Node) bool { return node != coordinator })]
+	var headers []string
+	if holderCount == 1 { // The body would wait in a spool without a lookup that has missed.
+		headers = []string{"Expect", "100-continue", testcluster.ChecksumHeader, fingerprint.String()}
+	}
+	save := startUpload(h.t, coordinator, path, content, headers...)
+	require.NoError(h.t, save.sendBytes(size-1<<20))
+	holders := slices.DeleteFunc(h.WaitForHolders(content[:4<<10], holderCount),
+		func(node *testcluster.Node) bool { return node == coordinator })
+	if len(holders) == 0 {
+		save.closeConnection()
+		return false
+	}
+	victim := holders[0]
 	id := victim.GetReport().Node.String()
 
 	h.RetryCommand("node", "drain", id)
