@@ -218,12 +218,12 @@ func (s *simulation) checkReleaseEpoch(ctx context.Context, n *node.Node, read *
 	return answer.Err
 }
 
-// loseChildList adds the loss of a registered list to a forced recovery, in which that is otherwise rare.
+// loseChildList adds the loss of a registered list, or of its registration, to a forced recovery. Both are otherwise rare.
 func (s *simulation) loseChildList() {
 	if !s.mayHaveLostData || s.hasLostChildList {
 		return
 	}
-	var drops []namespace.DropCall
+	var registered []index.Registration
 	err := s.callAnyNode(func(ctx context.Context, n *node.Node) error {
 		if err := n.Mirror.Refresh(ctx); err != nil || !n.Control.IsSuspendedByRecovery() {
 			return err
@@ -231,7 +231,9 @@ func (s *simulation) loseChildList() {
 		for subtrees, err := range index.NewClient(n.Router).ScanSubtrees(ctx) {
 			for _, subtree := range subtrees {
 				if subtree.Value.RefCount > 0 && subtree.Value.List != (core.RefID{}) {
-					drops = append(drops, namespace.DropCall{Header: fsm.Header{Key: shard.Key(subtree.Value.Group)}, Request: subtree.Value.List})
+					registered = append(registered, index.Registration{
+						Node: index.DecodeKey(subtree.Key), Group: subtree.Value.Group, List: subtree.Value.List,
+					})
 				}
 			}
 			if err != nil {
@@ -240,15 +242,24 @@ func (s *simulation) loseChildList() {
 		}
 		return nil
 	})
-	if err != nil || len(drops) == 0 {
+	if err != nil || len(registered) == 0 {
 		return
 	}
 	s.hasLostChildList = true
+	lost := choose(registered...)
+	if drawBool(0.5) {
+		recordMark("registration lost in a forced recovery")
+		s.waitUntil("a child list is unregistered", func() error {
+			return s.callAnyNode(func(ctx context.Context, n *node.Node) error {
+				return index.NewClient(n.Router).UnregisterLists(ctx, []index.Registration{lost})
+			})
+		})
+		return
+	}
 	recordMark("child list lost in a forced recovery")
-	drop := choose(drops...)
 	s.waitUntil("a child list is dropped", func() error { // A drop without an answer could follow the repair.
 		return s.callAnyNode(func(ctx context.Context, n *node.Node) error {
-			calls := []namespace.DropCall{drop}
+			calls := []namespace.DropCall{{Header: fsm.Header{Key: shard.Key(lost.Group)}, Request: lost.List}}
 			namespace.NewClient(n.Router).DropLists(ctx, calls)
 			return calls[0].Err
 		})
