@@ -335,3 +335,9 @@ stolen time and its count of such requests have a correlation of 0.7. Two thirds
 | Replicas on a node | The median was 25, but at least one node had none in every sample. We did not find out which, or why. |
 
 **The next limit is the namespace leader's host for the tail, and wakeups for the cost.** [The goals](goals-full-size.md) lists what was built against each.
+
+## The final code beside e0dbde8
+
+So far e0dbde8 and version 5 have run at full size only on different VMs, whose noise differs as much as the versions do. How do they compare when they alternate on the same 100 VMs? Does the
+[quicker verdict on a starved node](stolen-time.md) shorten the tail? Is every file that the fill and the later phases had acknowledged readable after a power cut at the peak, when a whole zone then stays
+absent? And what do one prefix and twice the capacity get, which no run has measured at this size?
