@@ -19,7 +19,8 @@ request made 1.90 calls to shards in the first and 1.72 in the second. Each hand
 The link waits for a running request, which began earlier than the link could have been returned. That request ends after the suspicion delay, because only a late command has a leader replaced. A failover of a shard that the router has not
 written to can therefore start up to 20 ms later. Deletes, copies of trees and batches have no earlier step, or too many shards, and are unchanged.
 
-Safety needs only that the router knew the time before it last checked its client, whatever call brought it. `TestAbandonedWriteWithAPrefetchedTimeDoesNotUndoALaterWrite` failed in 8 of 10 runs with a time from the future. The simulation
+Safety needs only that the router knew the time before it last checked its client, whatever call brought it. `TestAbandonedWriteWithAPrefetchedTimeDoesNotUndoALaterWrite` fails with a time from the future. Its first version did so in only
+8 of 10 runs, because it did not check that its delayed delete had carried a valid time. A second path in the same request now must be deleted. The simulation
 cannot see that, because its histories let a write with an unknown outcome apply at any time.
 
 ## Results

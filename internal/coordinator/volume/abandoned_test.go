@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
@@ -101,16 +103,28 @@ func TestFirstSaveThroughANodeTakesNoFurtherRoundTrip(t *testing.T) {
 
 func TestAbandonedWriteWithAPrefetchedTimeDoesNotUndoALaterWrite(t *testing.T) {
 	runCluster(t, func(c testCluster) {
-		time.Sleep(2 * time.Minute)                     // The leaders settle.
-		for index := 1; index < len(c.Nodes); index++ { // At most one of them leads the shard.
-			c.putFile(0, "a", []byte("initial"))
-			c.Nodes[index].Router.PrefetchLeaderTime(c.Context(), shard.Namespace, "a")
-			ctx, cancel := context.WithTimeout(context.WithValue(c.Context(), delayKey{}, true), time.Second)
-			_ = c.getVolume(index).Delete(ctx, volume.DeleteRequest{Path: "a"})
-			cancel()
-			c.putFile(0, "a", []byte("final"))
-			time.Sleep(3 * time.Second)
-			c.requireContent(0, "a", []byte("final"))
+		time.Sleep(2 * time.Minute) // The leaders settle.
+		leader := slices.IndexFunc(c.Nodes, func(member *node.Node) bool {
+			return slices.ContainsFunc(member.Shards.ListStatuses(), func(status multiraft.Status) bool {
+				return status.IsLeader && status.Descriptor.Kind == shard.Namespace && status.Descriptor.Contains("a")
+			})
+		})
+		coordinator := c.Nodes[(leader+1)%len(c.Nodes)]
+		c.putFile(leader, "a", []byte("initial"))
+		c.putFile(leader, "a-control", []byte("initial"))
+		c.requireContent(leader+1, "a", []byte("initial")) // The router learns the leader, but not its time.
+		coordinator.Router.PrefetchLeaderTime(c.Context(), shard.Namespace, "a")
+		time.Sleep(time.Second)
+
+		ctx, cancel := context.WithTimeout(context.WithValue(c.Context(), delayKey{}, true), time.Second)
+		defer cancel()
+		for _, err := range coordinator.Volume.DeleteAll(ctx, []volume.DeleteRequest{{Path: "a"}, {Path: "a-control"}}) {
+			require.ErrorIs(c, err, core.ErrOutcomeUnknown)
 		}
+		c.putFile(leader, "a", []byte("final"))
+		time.Sleep(3 * time.Second)
+		_, err := coordinator.Volume.Stat(c.Context(), "a-control")
+		require.ErrorIs(c, err, core.ErrNotFound, "the delayed request must reach the leader with a valid time")
+		c.requireContent(leader, "a", []byte("final"))
 	}, func(config *node.Config) { config.Transport = delayingTransport{config.Transport} })
 }
