@@ -13,6 +13,20 @@ import (
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
+// saveDuplicate saves data at the path "new" within 5 s, by its hash unless hasBody.
+func (c testCluster) saveDuplicate(data []byte, hasBody bool) {
+	c.Helper()
+	link, start := newLink("new", data), time.Now()
+	link.Claimant = "new"
+	if hasBody {
+		c.putFile(0, "new", data)
+	} else {
+		_, err := c.getVolume(0).Link(c.Context(), link)
+		require.NoError(c, err)
+	}
+	require.Less(c, time.Since(start), 5*time.Second)
+}
+
 // With one of three zones down, exactly the k fragments of a read remain. A rebuilt fragment would take the position of an
 // absent one, and the content would then depend on the zone of its host.
 func TestDuplicateAddsOneReplicaWhileAZoneIsDown(t *testing.T) {
@@ -35,15 +49,7 @@ func TestDuplicateAddsOneReplicaWhileAZoneIsDown(t *testing.T) {
 			}
 			time.Sleep(test.downTime)
 
-			link, start := newLink("new", data), time.Now()
-			link.Claimant = "new"
-			if test.hasBody {
-				c.putFile(0, "new", data)
-			} else {
-				_, err := c.getVolume(0).Link(t.Context(), link)
-				require.NoError(t, err)
-			}
-			require.Less(t, time.Since(start), 5*time.Second)
+			c.saveDuplicate(data, test.hasBody)
 			c.putFile(0, "uncoded", generateData(1<<20))
 			time.Sleep(time.Minute)
 			repaired := c.lookUpEntry(data)
@@ -65,25 +71,33 @@ func TestDuplicateAddsOneReplicaWhileAZoneIsDown(t *testing.T) {
 }
 
 func TestDuplicateRebuildsOneFragmentWhileTwoHostsAreDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := testCluster{t, nodetest.Start(t, 9)}
-		data := generateData(2 << 20)
-		c.putFile(0, "old", data)
-		time.Sleep(2 * time.Minute)
-		c.waitForConvergence()
-		original, pausedCount := c.lookUpEntry(data).Encoding.Fragments, 0
-		for position := 1; pausedCount < 2; position++ {
-			if slices.Contains(core.ListNodes(original), c.Nodes[position].Endpoint.Self()) {
-				c.Network.Pause(c.Addresses[position])
-				defer c.Network.Resume(c.Addresses[position])
-				pausedCount++
+	for _, hasBody := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := testCluster{t, nodetest.Start(t, 9)}
+			data := generateData(2 << 20)
+			c.putFile(0, "old", data)
+			time.Sleep(2 * time.Minute)
+			c.waitForConvergence()
+			original := c.lookUpEntry(data).Encoding.Fragments
+			var paused []string
+			for position := 1; len(paused) < 2; position++ {
+				if slices.Contains(core.ListNodes(original), c.Nodes[position].Endpoint.Self()) {
+					c.Network.Pause(c.Addresses[position])
+					paused = append(paused, c.Addresses[position])
+				}
 			}
-		}
-		time.Sleep(time.Second)
+			time.Sleep(time.Second)
 
-		c.putFile(0, "new", data)
-		repaired := c.lookUpEntry(data)
-		require.Empty(t, repaired.Replicas)
-		require.NotEmpty(t, core.SubtractLocations(repaired.Encoding.Fragments, original))
-	})
+			c.saveDuplicate(data, hasBody)
+			repaired := c.lookUpEntry(data)
+			require.Empty(t, repaired.Replicas)
+			require.NotEmpty(t, core.SubtractLocations(repaired.Encoding.Fragments, original))
+
+			for _, address := range paused {
+				c.Network.Resume(address)
+			}
+			c.waitForConvergence()
+			c.requireContent(1, "new", data)
+		})
+	}
 }
