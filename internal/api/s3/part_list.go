@@ -139,7 +139,7 @@ func (c *call) addObjectChecksum(attributes *core.Attributes, open upload, list 
 		verified, listed := parts[index].Attributes.Metadata[algorithm.metadataKey], part.getChecksum(algorithm)
 		if verified == "" && (listed != "" || declaredAlgorithm != nil) {
 			if verified, err = c.computePartChecksum(open, parts[index], algorithm); err != nil {
-				return err
+				return volume.RedactSource(parts[index], err)
 			}
 		}
 		switch {

@@ -10,12 +10,30 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 func (f *fixture) countEmptyParts() int {
 	return len(slices.DeleteFunc(f.listHiddenFiles("parts/"), func(file core.File) bool { return file.Size > 0 }))
+}
+
+// uploadRangeParts repeats an upload until all its parts are ranges. On a slow machine, a part may be stored after a timeout.
+func (f *fixture) uploadRangeParts(
+	key string, algorithm types.ChecksumAlgorithm, checksumType types.ChecksumType, parts ...[]byte,
+) (upload *completion) {
+	f.cluster.WaitUntil(func() error {
+		if upload != nil {
+			require.NoError(f, f.abortUpload(upload))
+		}
+		upload = f.appendParts(f.createUpload(key, algorithm, checksumType), parts...)
+		if count := f.countEmptyParts(); count != len(parts) {
+			return fmt.Errorf("%d parts are ranges, expected %d", count, len(parts))
+		}
+		return nil
+	})
+	return upload
 }
 
 func TestPartsOfAnEarlierObjectAreNotStoredAgain(t *testing.T) {
@@ -25,17 +43,7 @@ func TestPartsOfAnEarlierObjectAreNotStoredAgain(t *testing.T) {
 			first, second := generateData(1, partSize), generateData(2, partSize)
 			require.NoError(f, f.completeUpload(f.appendParts(f.createUpload("original", "", ""), first, second)))
 
-			var upload *completion
-			f.cluster.WaitUntil(func() error { // On a slow machine, a part may be stored after a timeout.
-				if upload != nil {
-					require.NoError(f, f.abortUpload(upload))
-				}
-				upload = f.appendParts(f.createUpload("swapped", "CRC32", types.ChecksumTypeFullObject), second, first)
-				if count := f.countEmptyParts(); count != 2 {
-					return fmt.Errorf("%d parts are ranges, expected 2", count)
-				}
-				return nil
-			})
+			upload := f.uploadRangeParts("swapped", "CRC32", types.ChecksumTypeFullObject, second, first)
 			listed, err := f.client.ListParts(f.Context(), &sdk.ListPartsInput{Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId})
 			require.NoError(f, err)
 			require.Len(f, listed.Parts, 2)
@@ -61,4 +69,20 @@ func TestPartsOfAnEarlierObjectAreNotStoredAgain(t *testing.T) {
 			require.Zero(f, f.countEmptyParts())
 		})
 	}
+}
+
+func TestFailedChecksumOfAPartDoesNotRevealTheHashOfItsSource(t *testing.T) {
+	f := startEndpointOfCluster(t, "HTTP", 8)
+	first, second := generateData(1, partSize), generateData(2, partSize)
+	require.NoError(f, f.completeUpload(f.appendParts(f.createUpload("original", "", ""), first, second)))
+	upload := f.uploadRangeParts("copy", "", "", first)
+	for _, file := range f.listHiddenFiles("parts/") {
+		if file.Size > 0 { // the source link
+			require.NoError(f, f.cluster.Nodes[0].Volume.Delete(f.Context(), volume.DeleteRequest{Path: file.Path}))
+		}
+	}
+	upload.ChecksumSHA1 = new("AAAAAAAAAAAAAAAAAAAAAAAAAAA=-1")
+	err := f.completeUpload(upload)
+	require.ErrorContains(f, err, "source of")
+	require.NotContains(f, err.Error(), fmt.Sprintf("%x", sha256.Sum256(slices.Concat(first, second))))
 }

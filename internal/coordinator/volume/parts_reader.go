@@ -69,14 +69,15 @@ func (v *Volume) openPart(ctx context.Context, part core.File, keepsFrames bool)
 	}
 	body, err := v.openContent(ctx, located.Source, Range{Offset: located.Offset, Length: located.Size})
 	if err != nil {
-		return nil, err
+		return nil, RedactSource(part, err)
 	}
-	return &rangePartReader{ReadCloser: body, located: located, digest: sha256.New()}, nil
+	return &rangePartReader{ReadCloser: body, part: part, located: located, digest: sha256.New()}, nil
 }
 
 // rangePartReader fails at its end unless the bytes have the part's fingerprint, so that a wrong hint cannot corrupt a file.
 type rangePartReader struct {
 	io.ReadCloser
+	part    core.File
 	located PartRange
 	digest  hash.Hash
 }
@@ -88,7 +89,7 @@ func (r *rangePartReader) Read(destination []byte) (int, error) {
 		err = fmt.Errorf("%w: %d bytes at offset %d of content %s do not have the part's SHA-256 %s",
 			core.ErrCorrupt, r.located.Size, r.located.Offset, r.located.Source, r.located.Fingerprint)
 	}
-	return count, err
+	return count, RedactSource(r.part, err)
 }
 
 func (p *partsReader) Read(destination []byte) (count int, err error) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -71,6 +72,21 @@ func ResolvePart(part core.File) core.File {
 	return part
 }
 
+// RedactSource removes the fingerprint of the source from an error of reading part, if that is a range part. The client has
+// only named the part, and with the link grant that fingerprint would let it read the whole file of another token.
+func RedactSource(part core.File, err error) error {
+	if err == nil {
+		return nil
+	}
+	located, isRange := ParsePartRange(part)
+	failure := core.NewFailure(err)
+	if !isRange || !strings.Contains(failure.Message, located.Source.String()) {
+		return err
+	}
+	failure.Message = strings.ReplaceAll(failure.Message, located.Source.String(), "(source of "+located.Fingerprint.String()+")")
+	return failure.Err()
+}
+
 func (v *Volume) mayBeRangePart(size int64) bool {
 	return size >= minRangePartBlocks*int64(v.config.Content.Store.BlockSize()) &&
 		v.config.Router.Endpoint().Versions().IsActive(core.Version5)
@@ -115,6 +131,9 @@ func (v *Volume) putRangePart(
 	// The link has the part's MD5, so that even a recalled result has the right ETag.
 	target.omitsMD5, target.sourceMD5, target.minChargedSize = true, located.MD5, size
 	result, err := v.Link(ctx, LinkRequest{Target: target, Fingerprint: core.EmptyFingerprint})
+	if err == nil && result.File.MD5 != located.MD5 { // All range parts have the same fingerprint.
+		return SaveResult{}, errKeyReused
+	}
 	result.Deduplicated = true
 	return result, err
 }

@@ -15,8 +15,10 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -147,6 +149,23 @@ func TestConcatenationRefusesAWrongRange(t *testing.T) {
 		metadata["range"] = strings.Replace(metadata["range"], " 0 ", " 1 ", 1)
 		_, err := c.getVolume(1).Concatenate(c.Context(), volume.Target{Path: "second"}, parts)
 		require.ErrorIs(c, err, core.ErrCorrupt)
+		require.NotContains(c, err.Error(), fmt.Sprintf("%x", sha256.Sum256(slices.Concat(data...))))
+	})
+}
+
+// With the link grant, that hash would give access to the whole file of another token.
+func TestFailedConcatenationDoesNotRevealTheHashOfTheSource(t *testing.T) {
+	runWithUploadedFile(t, func(c testCluster, data [][]byte) {
+		parts, rangeCount := c.uploadParts(data[0])
+		require.Equal(c, 1, rangeCount)
+		source := core.Fingerprint(sha256.Sum256(slices.Concat(data...)))
+		for _, fragment := range c.lookUpEntry(slices.Concat(data...)).Encoding.Fragments {
+			position := slices.IndexFunc(c.Nodes, func(member *node.Node) bool { return member.ID() == fragment.Node })
+			require.NoError(c, c.Nodes[position].Blobs.Delete([]blob.Key{{Fingerprint: source, ID: fragment.Blob}}))
+		}
+		_, err := c.getVolume(1).Concatenate(c.Context(), volume.Target{Path: "second"}, parts)
+		require.True(c, core.IsClassified(err), err)
+		require.NotContains(c, err.Error(), source.String())
 	})
 }
 
@@ -167,8 +186,10 @@ func TestRetryOfAPartFindsItsOtherForm(t *testing.T) {
 			second, err := sendAttempt(number, data[number], !isRangeFirst)
 			require.NoError(c, err)
 			require.Equal(c, first.File.Ref, second.File.Ref)
-			_, err = sendAttempt(number, data[2], !isRangeFirst)
-			require.ErrorIs(c, err, core.ErrInvalid)
+			for _, allowsRange := range []bool{true, false} {
+				_, err = sendAttempt(number, data[2], allowsRange)
+				require.ErrorIs(c, err, core.ErrInvalid, "isRangeFirst=%t, allowsRange=%t", isRangeFirst, allowsRange)
+			}
 		}
 	})
 }
