@@ -48,6 +48,7 @@ func (f *faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 }
 
 func (f *faultyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f.injector.durableStates.forgetPath(name)
 	file, err := f.FS.Create(name, category)
 	return f.wrapFile(name, file, err)
 }
@@ -61,17 +62,46 @@ func (f *faultyFS) OpenReadWrite(
 
 func (f *faultyFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.ReuseForWrite(oldName, newName, category)
+	if err == nil {
+		f.injector.durableStates.aliasPath(oldName, newName)
+		f.injector.durableStates.forgetPath(oldName)
+	}
 	return f.wrapFile(newName, file, err)
 }
 
-func (f *faultyFS) wrapFile(path string, file vfs.File, err error) (vfs.File, error) {
+func (f *faultyFS) Link(oldName, newName string) error {
+	err := f.FS.Link(oldName, newName)
 	if err == nil {
-		err = f.injector.syncedSizes.recordSync(path, file, func() error { return nil })
+		f.injector.durableStates.aliasPath(oldName, newName)
 	}
+	return err
+}
+
+func (f *faultyFS) Rename(oldName, newName string) error {
+	// A power cut in between must not truncate the new file to the size of the one that it replaces.
+	f.injector.durableStates.forgetPath(newName)
+	err := f.FS.Rename(oldName, newName)
+	if err == nil {
+		f.injector.durableStates.aliasPath(oldName, newName)
+		f.injector.durableStates.forgetPath(oldName)
+	}
+	return err
+}
+
+func (f *faultyFS) Remove(name string) error {
+	f.injector.durableStates.forgetPath(name)
+	return f.FS.Remove(name)
+}
+
+func (f *faultyFS) wrapFile(path string, file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &faultyFile{File: file, fs: f, path: path}, nil
+	durable, err := f.injector.durableStates.trackFile(path, file)
+	if err != nil {
+		return nil, err
+	}
+	return &faultyFile{File: file, fs: f, path: path, durable: durable}, nil
 }
 
 type faultyFile struct {
@@ -79,6 +109,7 @@ type faultyFile struct {
 	fs          *faultyFS
 	path        string
 	writeOffset int64
+	durable     *durableState
 }
 
 func (f *faultyFile) Write(data []byte) (int, error) {
@@ -88,7 +119,9 @@ func (f *faultyFile) Write(data []byte) (int, error) {
 }
 
 func (f *faultyFile) WriteAt(data []byte, offset int64) (int, error) {
-	return f.limitWrite(offset+int64(len(data)), func() (int, error) { return f.File.WriteAt(data, offset) })
+	return f.limitWrite(offset+int64(len(data)), func() (int, error) {
+		return f.fs.injector.durableStates.writeAt(f.durable, f.File, data, offset)
+	})
 }
 
 // limitWrite calls write, unless the space that a write up to endOffset needs would exceed the capacity.
@@ -132,5 +165,5 @@ func (f *faultyFile) runSync(sync func() error) error {
 		start := time.Now()
 		defer func() { time.Sleep(time.Duration(factor-1) * time.Since(start)) }()
 	}
-	return injector.syncedSizes.recordSync(f.path, f.File, sync)
+	return injector.durableStates.recordSync(f.durable, f.File, sync)
 }

@@ -95,9 +95,9 @@ type Report struct {
 
 // Injector is the net/rpc service that controls the faults of one process.
 type Injector struct {
-	settings    atomic.Pointer[Settings]
-	node        *node.Node
-	syncedSizes syncedSizes
+	settings      atomic.Pointer[Settings]
+	node          *node.Node
+	durableStates durableStates
 
 	mu             sync.Mutex
 	counters       Counters
