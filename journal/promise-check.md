@@ -752,3 +752,59 @@ and `status` then took over 10 s during a storm of elections.
 
 Separate machines, real disks, wrong clocks and TLS; trees, the build caches and eviction; and histories of one path with concurrent writers. A power cut discards only unsynced appends,
 so it does not test the seals that overwrite the zeros ahead of small blobs.
+
+## Tenth check
+
+This check combines the features of version 5 with each other, and with procedures and faults. A model that wrote none of them wrote it. It ran on builds from `d9c44d8c` on,
+as 3 to 12 processes on six shared cores, with their data on tmpfs. Its scripts are not in the repository. Partitions dropped packets in the kernel. Power cuts, delays, clock jumps and
+stalled syncs came from the fault injector. All runs used `--reclaim-delay 0s` and `--epoch-interval 1s`.
+
+The clients use the native API, the CLI, S3 multipart uploads, chunked registry pushes, trees, the Remote Execution API, Nx and Turborepo. They record the path, value, start, end and outcome
+of each operation. A read must return the value of a write that was not refused, and that no later write or read had replaced before the read began. A write with an unknown outcome may apply at any later time.
+A path may vanish only once retention allows it, and never while the build cache keeps it. A run ends with a read of every path, which must succeed, and most with `fsck --verify`.
+
+### Can the tenth check fail?
+
+Each run also plants seven wrong records in its own history, such as a lost file, a stale read and a refused write that applied, and fails if the checker misses one.
+
+| Defect in the build | Result |
+|---|---|
+| Reported blobs are kept for a tenth of their time. | 60 violations in 15 s of faults |
+| A reader's lease does not hold its tree. | The mount of an evicted tree fails. |
+| A tree's save does not notice hosts that have just failed, which was P1's documented exception at the start. | 3 of 3 saves and copies were acknowledged with content on one live host. |
+| Blob files and segments are not synced. | **Missed at first**, because of a [defect of the injector](bugs/injected-power-cut-kept-unsynced-blobs.md). Now either omission loses files at the first power cuts. |
+
+### Results of the tenth check
+
+| Promise | Scenario |
+|---|---|
+| P1 to P5 through every front end | 3, 4 and 9 hosts, with zones, distant sites or `--disk`. Up to two faults overlap, while shards split. Some paths have concurrent writers, and three clients race to create each of a series of trees. |
+| A tree is one whole version, and keeps its files | Saves race the delete of their base, and the reclamation of the same version. |
+| Trees under retention, a trash and a quota can be backed up and restored | Backups run during faults. Each restored path must have a value that a read during the backup could have returned. Restores meet a power cut, and one races the reclamation of its trees. |
+| A reported blob stays for its time | Builds use a cache that is too small for them, and read each reported blob 1 s before that time ends. |
+| Eviction removes only the excess, into the trash | Files and trees in a striped directory, during faults. All evicted paths are restored and read. |
+| The upgrade from `e0dbde8` can be rolled back and finalized | 5 and 9 hosts: upgrade, rollback, upgrade, and a finalization beside a power cut while shards split. Clients try trees and the build cache before and after it. |
+| P6 for coded uploads | Up to three of 11 hosts lose power during the body, and all after the acknowledgement. The files are read while two stay absent. |
+| An open multipart upload is never lost | Each request goes to a random node. Parts repeat those of objects that are deleted and reclaimed meanwhile. Sizes, ETags and checksums are compared. |
+| A mount keeps its version | Its tree is deleted, overwritten or evicted; a host is drained and removed; the mount is suspended past its lease. |
+| A maintenance and a second failure lose nothing | One of four zones, or of three sites, is away, and another host is destroyed. |
+| Content survives the loss of a site just after another's return | A long outage, a second short one, and also survivors that are full |
+| One old, emptied or corrupted disk loses nothing | The cluster grows from 7 to 8 hosts and shrinks again. |
+| A full cluster reads, mounts, backs up and evicts | 4 and 8 hosts, with `--max-requests 16` and a power cut |
+| After a forced recovery, `fsck` lists all that is lost, and trees can be saved again | Two to five of 6 to 9 hosts are destroyed, beside lagging survivors. |
+| An abandoned write never undoes a later one | Ten kinds of write through a node that is paused, cut off or delayed |
+| Quotas, `--since-read`, `--keep-last`, immutability and `find` apply to trees | Directed cases, with ten ways to read a tree |
+| A token has the same prefixes on every front end, and a revocation ends it | 14 calls, on each node after a power cut |
+
+### Findings of the tenth check
+
+| Finding | State |
+|---|---|
+| The injected power cut discarded almost no unsynced bytes of blobs, so earlier power cuts on real processes tested little more than a kill of the blob store. | [Fixed](bugs/injected-power-cut-kept-unsynced-blobs.md) |
+| `status` could report a splitting shard as unavailable. | [Fixed](bugs/status-forgot-a-leader-probe.md) |
+| After a forced recovery, a node's cache can still serve a content that `fsck` lists as lost. One successful read therefore does not show that a file has survived. | The bytes are right. The manual already relies on `fsck`. |
+
+### Not covered by the tenth check
+
+Separate machines, real disks, TLS, OIDC and the default intervals; real build tools, whose protocols the scripts spoke instead; output directories in action results; image manifests; trees of
+more than 300 entries; and files above 64 MiB. The injected power cut spares directory changes. The checker tests necessary conditions for each path, and searches for no linearization.
