@@ -42,6 +42,10 @@ var (
 	hungBulkDisk     = fault{"hung --disk", onVictim(func(i *instance) { i.breakBulkDisk(bulkHangs) })}
 	restoredBulkDisk = fault{"old copy of a --disk", onVictim(restoreBulkDisk)}
 	damagedExtent    = fault{"truncated or deleted extent", onVictim(damageExtent)}
+	interruptedMove  = fault{"kill or power cut at an fsync of a --disk", atSync(
+		[]string{"/extents", "/extents/*", "/extents/*", "/files-*"}, 10*time.Second,
+		func(i *instance) { i.restartAfter(choose(i.cutPower, i.killProcess, i.killProcess)) },
+	)}
 )
 
 // bulkDiskFaults are enabled in the seeds whose nodes have bulk disks.
@@ -55,7 +59,7 @@ var bulkDiskFaults = []fault{
 	{"unmounted --disk", onVictim(unmountBulkDisk)},
 	{"replaced --disk", onVictim(replaceBulkDisk)},
 	restoredBulkDisk, damagedExtent,
-	{"power cut at an fsync of an extent", cutPowerAtExtentSync},
+	interruptedMove,
 	{"swapped --disk directories", func(i *instance) { i.reconfigure(i.disk.swapBulkDisks) }},
 	{"drained --disk", drainBulkDisk},
 }
@@ -68,7 +72,7 @@ func (s *scenario) addBulkDisks() {
 	s.tunables.Blob.HotReadRate = choose(0, 0.01)
 	enabled := []fault{choose(bulkDiskFaults...), choose(bulkDiskFaults...), choose(bulkDiskFaults...)}
 	// Few seeds would otherwise reach the marks of a failed, hung or rescanned disk, and of one that a new node takes over.
-	enabled = append(enabled, failedBulkDisk, hungBulkDisk, choose(damagedExtent, restoredBulkDisk))
+	enabled = append(enabled, failedBulkDisk, hungBulkDisk, interruptedMove, choose(damagedExtent, restoredBulkDisk))
 	if s.hasOperatorFaults {
 		enabled = append(enabled, removedMetadata)
 	}
@@ -198,12 +202,6 @@ func damageExtent(i *instance) {
 		i.disk.syncPath(files.PathDir(path))
 		i.lastLossAt = time.Now()
 	})
-}
-
-func cutPowerAtExtentSync(i *instance) {
-	if target := i.waitForBlobSync(choose("/extents", "/extents/*", "/extents/*"), 10*time.Second); target != nil {
-		target.restartAfter(choose(target.cutPower, target.killProcess))
-	}
 }
 
 func (i *instance) mountBulkDisks() {

@@ -11,6 +11,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -40,6 +42,7 @@ func (s *simulation) waitForConvergence() {
 	}
 	s.operateUntil("hosts and zones are distinct", func() error { return s.callAnyNode(s.checkPlacement) })
 	s.operateUntil("fsck is clean", s.runFsck)
+	s.operateUntil("the sums of the inventory agree", func() error { return s.instances[0].callNode(checkInventorySums) })
 	s.operateUntil("usage and trash are consistent", func() error { return s.callAnyNode(checkPrefixes) })
 	s.operateUntil("deleted blobs are erased", s.checkErasure)
 	s.operateUntil("the status is healthy", s.checkStatus)
@@ -131,6 +134,21 @@ func (s *simulation) runFsck() error {
 		}
 		return err
 	})
+}
+
+// checkInventorySums requires that the maintained sums of the node's blobs equal those of the index, so that an audit reads no row.
+func checkInventorySums(ctx context.Context, n *node.Node) error {
+	var inventory index.Inventory
+	for range 2 { // The leaders read their rows for a node's first comparison.
+		inventory = index.Inventory{Router: n.Router, Node: n.ID(), Catalog: n.Blobs}
+		if err := inventory.Compare(ctx, func([]blob.Key, []blob.Info) error { return nil }); err != nil {
+			return err
+		}
+	}
+	if inventory.RowCount > 0 {
+		return fmt.Errorf("the audit of node %s has read %d rows", n.ID(), inventory.RowCount)
+	}
+	return nil
 }
 
 // checkEverythingIsReclaimed requires that saves work again, and that deleting all files leaves no

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,15 +28,20 @@ type syncTrigger struct {
 // atBlobSync directs a fault to the next instance that syncs its generation, a segment or a directory of
 // large blobs. These are a small fraction of the steps at which other faults start.
 func atBlobSync(inject func(target *instance)) func(*instance) {
+	return atSync([]string{"", "/segments/*", "/files-*"}, syncTriggerTimeout, inject)
+}
+
+// atSync directs a fault to the next instance that syncs a path that matches a random one of patterns.
+func atSync(patterns []string, timeout time.Duration, inject func(target *instance)) func(*instance) {
 	return func(i *instance) {
 		var save sync.WaitGroup
 		defer save.Wait()
 		save.Go(func() { // It causes such an fsync, and its acknowledgement is checked.
 			time.Sleep(time.Millisecond)
-			content := i.createContent(1 + rand.IntN(2*blockSize))
+			content := i.createContent(1 + rand.IntN(choose(1, 2, 8)*blockSize))
 			i.sendSave(context.Background(), i.beginSave(core.Path(i.allocateName("build/new")), content))
 		})
-		if target := i.waitForBlobSync(choose("", "/segments/*", "/files-*"), syncTriggerTimeout); target != nil {
+		if target := i.waitForBlobSync(choose(patterns...), timeout); target != nil {
 			inject(target)
 		}
 	}
@@ -73,13 +79,27 @@ func (i *instance) offerBlobSync(syncedPath string) {
 // cutPowerAfterRestart drops the writes of a killed process that the recovery has read and not synced.
 func cutPowerAfterRestart(i *instance) {
 	i.killProcess()
+	files, linked := i.disk.files, i.disk.listBlobFiles()
 	i.startProcess()
 	for p := i.process; p != nil && p == i.process && p.node == nil; {
 		time.Sleep(i.syncLatency)
 	}
+	if i.getNode() != nil && i.disk.files == files {
+		i.checkLinkDurability(linked)
+	}
 	i.checkReplayDurability()
 	time.Sleep(drawDuration(time.Millisecond, 300*time.Millisecond))
 	i.restartAfter(i.cutPower)
+}
+
+// checkLinkDurability requires that a power cut would keep those of the files of large blobs at paths that still exist.
+func (i *instance) checkLinkDurability(paths []string) {
+	durable := disk{files: i.disk.files.CrashClone(vfs.CrashCloneCfg{})}
+	for _, path := range paths {
+		if strings.HasPrefix(path, blobDirectory+"/files-") && i.disk.hasPath(path) && !durable.hasPath(path) {
+			i.reportViolation("a power cut would remove a file that a start has found: %s on %s", path, i.name)
+		}
+	}
 }
 
 // checkReplayDurability requires that a power cut would keep the small pending blobs that a start has found.

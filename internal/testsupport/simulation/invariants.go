@@ -28,6 +28,7 @@ const (
 )
 
 func (s *simulation) monitorInvariants(ctx context.Context) {
+	go func() { _ = s.instances[0].callNode(checkInventorySums) }() // The leaders maintain the sums from now on.
 	for core.Sleep(ctx, monitorInterval) {
 		s.startCheck(func(ctx context.Context, n *node.Node) error { return s.checkLink(ctx, n, choose(s.paths...)) })
 		// A leader keeps the sums that checkPrefixes verifies only after a query.

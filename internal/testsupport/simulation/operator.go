@@ -149,6 +149,7 @@ func (s *simulation) confirmOnlyVoter() (err error) {
 // resumeReclamation completes a forced recovery if the command's error asks for that.
 func (s *simulation) resumeReclamation() error {
 	s.loseChildList()
+	s.loseIndexRows()
 	err := s.runCommand(func(ctx context.Context, n *node.Node) error { return n.ResumeReclamation(ctx) })
 	if errors.Is(err, core.ErrPrecondition) {
 		if match := commandPattern.FindStringSubmatch(err.Error()); match != nil {

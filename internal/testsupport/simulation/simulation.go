@@ -59,6 +59,8 @@ type simulation struct {
 	nameCounts            map[string]int
 	joinCount, writeCount int
 	hasClockJumped        bool
+	// hasLostIndexRows limits loseIndexRows to once in a seed.
+	hasLostIndexRows bool
 	// twoHostsLostAt is when two hosts, neither of which need be the victim, were last destroyed.
 	twoHostsLostAt time.Time
 }
