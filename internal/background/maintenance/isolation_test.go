@@ -78,6 +78,12 @@ func TestDeadNodeIsRepairedBeforeADrainEnds(t *testing.T) {
 			Target: volume.Target{Path: "second"}, Fingerprint: computeFingerprint(file), Size: fileSize,
 		})
 		require.NoError(t, err)
+		// Its two refs rank the file before the others that the drain has moved to this node, once the index has them.
+		for refCount := int64(0); refCount < 2; time.Sleep(50 * time.Millisecond) {
+			entry, err := index.NewClient(draining.Router).Lookup(t.Context(), computeFingerprint(file))
+			require.NoError(t, err)
+			refCount = entry.RefCount
+		}
 		cluster.StopNode(1)
 		time.Sleep(20 * time.Second)
 		entry, err := index.NewClient(draining.Router).Lookup(t.Context(), computeFingerprint(file))
