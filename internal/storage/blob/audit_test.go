@@ -80,6 +80,26 @@ func TestAuditFindsEachKindOfDamage(t *testing.T) {
 	})
 }
 
+// Each process has the time for a quarter of a pass.
+func TestScrubberResumesAfterRestarts(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const blobCount = 20
+		for _, key := range f.addBlobs(blobCount, largeSize) {
+			f.flipBit(key, largeSize-1)
+		}
+		config := f.config
+		config.ScrubBytesPerSecond = largeSize
+		for range 8 {
+			require.NoError(t, f.Close())
+			var err error
+			f.Store, err = Open(config)
+			require.NoError(t, err)
+			time.Sleep(config.ScrubInterval + blobCount/4*time.Second)
+		}
+		require.EqualValues(t, blobCount, f.GetUsage().CorruptCount)
+	})
+}
+
 func TestScrubberIsPaced(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const blobCount = 20
