@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/wutong-build/dedupvol/internal/background/retention"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/storage/multiraft"
 )
@@ -20,6 +21,14 @@ func (n *Node) listLeaderTasks() []multiraft.Task {
 		tasks = append(tasks, n.config.NewFrontEndTask(n))
 	}
 	return tasks
+}
+
+// MeasureContentHealth describes the content of the index shards that the node leads, and that of its own saves which no
+// index shard lists yet.
+func (n *Node) MeasureContentHealth() redundancy.Health {
+	health := n.Repairer.GetHealth()
+	health.AddUnlistedContents(n.Volume.CountUnlistedContents())
+	return health
 }
 
 // measureUsage describes the blob store and the background work for the node's heartbeats.
@@ -55,7 +64,7 @@ func (n *Node) measureUsage() control.Usage {
 		HasLostContent:      n.Repairer.HasLostContent(),
 		HasFailingRepairs:   n.Repairer.HasFailingRepairs(),
 		HasFailingCleanup:   n.Maintenance.HasFailingCleanup(),
-		ContentHealth:       n.Repairer.GetHealth(),
+		ContentHealth:       n.MeasureContentHealth(),
 		MayLackBlobs:        usage.CorruptCount+usage.OfflineCount > 0 || n.Maintenance.MayLackBlobs(),
 		CertificateError:    n.getCertificateError(),
 		ReclaimableBytes:    n.Maintenance.GetReclaimableBytes(),

@@ -22,6 +22,7 @@ func (v *Volume) detachCommits(saves []*save) (detached []*save) {
 		}
 		coverage.Mark("save did not wait for its commit")
 		background.running.Add(1)
+		v.unlistedCount.Add(1)
 		detached = append(detached, &save{
 			Volume: v, job: background, next: stepCommit, isOnlyCommit: true,
 			claim: s.claim, size: s.size, entry: s.entry, link: s.link, extra: s.extra, ownTurns: s.ownTurns,

@@ -20,21 +20,30 @@ func (v *Volume) commitHedged(ctx context.Context, s *save) {
 	defer cancel()
 	detach := context.AfterFunc(ctx, cancel)
 	var advance sync.Once
+	isNoticed := false // guarded by advance
 	deliverResult := func(result index.CommitResult) {
 		advance.Do(func() {
 			detach()
-			s.commit = result
+			if s.commit = result; result.Outcome == index.Noticed {
+				isNoticed = true
+				v.unlistedCount.Add(1)
+			}
 			s.endTurns(result.Outcome == index.Listed || result.Outcome == index.Noticed, refuseUnknown(result.Err))
 			v.joinCalls(ctx, stepCommit, []*save{s})
 		})
 	}
 	result := v.index.CommitHedged(commitCtx, acquisition, func() { deliverResult(index.CommitResult{Outcome: index.Noticed}) })
-	deliverResult(result)
+	if deliverResult(result); isNoticed {
+		v.unlistedCount.Add(-1)
+	}
 	if extra != nil && result.Outcome == index.Listed {
 		listings := []extraListing{{extra, acquisition.Sealed}}
 		v.config.Content.Group.Go(func() { v.listExtraReplicas(listings, v.config.Router.GetGatheringDelay()) })
 	}
 }
+
+// CountUnlistedContents returns the number of this node's saves that may be acknowledged while their Commit continues.
+func (v *Volume) CountUnlistedContents() int64 { return v.unlistedCount.Load() }
 
 // confirmMisses is stepRefresh. The notices come first, because one is removed once the entry exists.
 func (v *Volume) confirmMisses(ctx context.Context, saves []*save) []index.Answer {

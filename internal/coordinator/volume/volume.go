@@ -57,6 +57,8 @@ type Volume struct {
 	turns   turnTable
 	// runningOfferCount counts the saves in stepOffer.
 	runningOfferCount atomic.Int32
+	// unlistedCount counts the Commits in progress for which their saves do not wait.
+	unlistedCount atomic.Int64
 	// readRecords lets concurrent reads of a path share one record.
 	readRecords readRecordTable
 	// The refusals of saves and of deletes have separate budgets, so that a flood of saves fails no delete.

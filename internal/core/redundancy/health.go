@@ -35,6 +35,14 @@ func (h *Health) AddContent(topology *Topology, class Class, failureCount int) {
 	}
 }
 
+// AddUnlistedContents includes count new contents that the index does not list yet. Each was acknowledged with MinReplicaCount
+// replicas.
+func (h *Health) AddUnlistedContents(count int64) {
+	if count > 0 {
+		h.QueuedCount, h.Tolerance = h.QueuedCount+count, min(h.Tolerance, MinReplicaCount-1)
+	}
+}
+
 // Merge includes the content of other.
 func (h *Health) Merge(other Health) {
 	h.QueuedCount += other.QueuedCount
