@@ -187,7 +187,7 @@ func (n *Node) openServices() (err error) {
 	})
 	n.Fsck = fsck.New(fsck.Config{
 		Fragments: contents.Fragments, Control: n.Control, Trees: n.Trees, Logger: c.Logger,
-		Router: n.Router, Blobs: n.Blobs, Members: n.Mirror, GetTopology: n.Repairer.GetTopology,
+		Router: n.Router, DB: n.db, Blobs: n.Blobs, Members: n.Mirror, GetTopology: n.Repairer.GetTopology,
 	})
 	n.addCloser(n.Fsck.Close)
 

@@ -29,7 +29,9 @@ func (c *Checker) RunAudits(ctx context.Context, upkeep *maintenance.Service, sh
 		}
 	})
 	comparer := &refComparer{Checker: c, maintenance: upkeep}
-	for isScrub := range upkeep.ScheduleAudits(ctx) {
+	schedule := upkeep.ScheduleAudits(ctx) // notices a forced recovery during the resumed comparison
+	comparer.resumeComparison(ctx)
+	for isScrub := range schedule {
 		if c.isRefAuditor() {
 			comparer.auditRefs(ctx, isScrub)
 		}

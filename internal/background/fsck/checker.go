@@ -16,6 +16,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
 	"github.com/wutong-build/dedupvol/internal/coordinator/trees"
@@ -34,6 +36,7 @@ import (
 // Config holds the dependencies of a Checker.
 type Config struct {
 	Router      *routing.Router
+	DB          *pebble.DB
 	Blobs       *blob.Store
 	Members     core.Membership
 	GetTopology func() *redundancy.Topology

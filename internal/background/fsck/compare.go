@@ -38,7 +38,7 @@ func (t *refComparer) auditRefs(ctx context.Context, isScrub bool) {
 	}
 	if isScrub || imbalance != t.auditedImbalance {
 		start := time.Now()
-		t.compareRefs(ctx)
+		t.compareRefs(ctx, comparisonCursor{}, nil)
 		if ctx.Err() == nil {
 			t.config.Logger.Info("compared the links with the refs", "is_scrub", isScrub, "duration", time.Since(start))
 		}
@@ -46,10 +46,54 @@ func (t *refComparer) auditRefs(ctx context.Context, isScrub bool) {
 	}
 }
 
-// compareRefs reads the links and the refs of all shards. Their sums only select the rows to check.
-func (t *refComparer) compareRefs(ctx context.Context) {
+// resumeComparison finishes the comparison that the node's last process has begun, if any.
+func (t *refComparer) resumeComparison(ctx context.Context) {
+	if cursor, selection, exists := t.loadProgress(); exists {
+		t.config.Logger.Info("resuming the comparison of the links with the refs", "phase", cursor.Phase)
+		t.compareRefs(ctx, cursor, selection)
+	}
+}
+
+// compareRefs reads the links and the refs of all shards, from cursor on. Their sums only select the rows to check.
+func (t *refComparer) compareRefs(ctx context.Context, cursor comparisonCursor, selection refsum.Selection) {
 	router := t.config.Router
 	mayRetry := func(err error) bool { return t.waitForRetry(ctx, err) }
+	advanceCursor := func(phase comparisonPhase, next refsum.Position) {
+		if cursor = (comparisonCursor{phase, next}); ctx.Err() == nil {
+			t.storeProgress(comparisonCursorKey, &cursor)
+		}
+	}
+	if cursor.Phase == sumPhase {
+		advanceCursor(sumPhase, refsum.Position{})
+		if selection = t.selectDifferences(ctx, mayRetry); selection != nil {
+			t.storeProgress(selectionKey, &storedSelection{selection})
+			advanceCursor(linkPhase, refsum.Position{})
+		}
+	}
+	if cursor.Phase == linkPhase {
+		isRecorded := map[shard.ID]bool{}
+		namespace.RefScanner.VisitSelection(ctx, router, selection, cursor.Next, mayRetry, func(first refsum.Position, candidates []refsum.Ref) error {
+			advanceCursor(linkPhase, first)
+			return t.recordDanglingLinks(ctx, convertRefs(candidates), isRecorded)
+		})
+		advanceCursor(refPhase, refsum.Position{})
+	}
+	if cursor.Phase == refPhase {
+		index.RefScanner.VisitSelection(ctx, router, selection, cursor.Next, mayRetry, func(first refsum.Position, candidates []refsum.Ref) error {
+			advanceCursor(refPhase, first)
+			_, err := t.maintenance.ResolveRefs(ctx, convertRefs(candidates))
+			core.Sleep(ctx, pageDelay)
+			return err
+		})
+	}
+	if ctx.Err() == nil {
+		t.deleteProgress()
+	}
+}
+
+// selectDifferences returns the buckets whose links and refs differ, or nil.
+func (t *refComparer) selectDifferences(ctx context.Context, mayRetry func(error) bool) refsum.Selection {
+	router := t.config.Router
 	bucketCount := refsum.CountBuckets(router.Map())
 	// Each write during the two passes selects a bucket, so they run at the same time.
 	var passes sync.WaitGroup
@@ -58,19 +102,10 @@ func (t *refComparer) compareRefs(ctx context.Context) {
 	passes.Go(func() { refSums = index.RefScanner.ComputeSums(ctx, router, bucketCount, mayRetry) })
 	passes.Wait()
 	selection := linkSums.SelectDifferences(refSums)
-	if selection == nil {
-		return
+	if selection != nil {
+		coverage.Mark("sums of links and refs differed")
 	}
-	coverage.Mark("sums of links and refs differed")
-	isRecorded := map[shard.ID]bool{}
-	namespace.RefScanner.VisitSelection(ctx, router, selection, mayRetry, func(candidates []refsum.Ref) error {
-		return t.recordDanglingLinks(ctx, convertRefs(candidates), isRecorded)
-	})
-	index.RefScanner.VisitSelection(ctx, router, selection, mayRetry, func(candidates []refsum.Ref) error {
-		_, err := t.maintenance.ResolveRefs(ctx, convertRefs(candidates))
-		core.Sleep(ctx, pageDelay)
-		return err
-	})
+	return selection
 }
 
 // recordDanglingLinks records the first damaged path of each shard that is not in isRecorded yet.

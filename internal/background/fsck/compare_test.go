@@ -80,7 +80,7 @@ func TestSumsOfIntactMetadataSelectNothing(t *testing.T) {
 		allBuckets := linkSums.SelectDifferences(make(refsum.Sums, 8))
 		for _, scanner := range []refsum.Scanner{namespace.RefScanner, index.RefScanner} {
 			var selected []index.Ref
-			scanner.VisitSelection(t.Context(), router, allBuckets, f.failOnError, func(page []refsum.Ref) error {
+			scanner.VisitSelection(t.Context(), router, allBuckets, refsum.Position{}, f.failOnError, func(_ refsum.Position, page []refsum.Ref) error {
 				for _, ref := range page {
 					if ref.Epoch = 0; ref.Path.HasPrefix("copy/") {
 						selected = append(selected, index.Ref(ref))

@@ -9,7 +9,7 @@
 //	b          the blob catalog (package blob)
 //	c          the cached copy of the control state (package control)
 //	d          the registry of the node's disks (package disk)
-//	m          the marker of the last placement audit (package maintenance)
+//	m          the marker of the last placement audit (package maintenance), and the progress of a scrub (package fsck)
 //	n          the node's identity, its epoch and the lost nodes (package node)
 package database
 

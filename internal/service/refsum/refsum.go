@@ -193,7 +193,7 @@ func (s Scanner) ComputeSums(
 	ctx context.Context, router *routing.Router, bucketCount int, mayRetry func(error) bool,
 ) Sums {
 	sums := make(Sums, bucketCount)
-	s.visitPages(ctx, router, nil, mayRetry, func(page *response) error {
+	s.visitPages(ctx, router, nil, Position{}, mayRetry, func(_ Position, page *response) error {
 		for _, hash := range page.Hashes {
 			sums[hash%uint64(bucketCount)] += hash
 		}
@@ -202,28 +202,30 @@ func (s Scanner) ComputeSums(
 	return sums
 }
 
-// VisitSelection passes the refs of selection, which must not be empty, to visit in order and in batches.
+// VisitSelection passes the refs of selection, which must not be empty, to visit in order and in batches, from start on.
+// Each batch comes with the position from which a later call would continue with it.
 func (s Scanner) VisitSelection(
-	ctx context.Context, router *routing.Router, selection Selection, mayRetry func(error) bool, visit func([]Ref) error,
+	ctx context.Context, router *routing.Router, selection Selection, start Position, mayRetry func(error) bool,
+	visit func(Position, []Ref) error,
 ) {
-	s.visitPages(ctx, router, selection, mayRetry, func(page *response) error {
+	s.visitPages(ctx, router, selection, start, mayRetry, func(first Position, page *response) error {
 		if len(page.Refs) == 0 {
 			return nil
 		}
-		return visit(page.Refs)
+		return visit(first, page.Refs)
 	})
 }
 
 // visitPages has one call in progress at a time, so it occupies at most one core of the cluster.
 func (s Scanner) visitPages(
-	ctx context.Context, router *routing.Router, selection Selection, mayRetry func(error) bool,
-	visit func(*response) error,
+	ctx context.Context, router *routing.Router, selection Selection, next Position, mayRetry func(error) bool,
+	visit func(Position, *response) error,
 ) {
-	for next := (Position{}); ; {
+	for {
 		asked := &request{FirstID: next.ID, Selection: selection}
 		page, err := s.query.Call(ctx, router, fsm.Header{Key: next.Key}, asked)
 		if err == nil {
-			err = visit(&page)
+			err = visit(next, &page)
 		}
 		if err == nil {
 			next = page.Next

@@ -47,7 +47,7 @@ var (
 		{regexp.MustCompile(`/(rpc|transport)\.(frame[A-Z]|headerSize |\w+Protocol )`), sent},
 		{regexp.MustCompile(`/blob\.(table|header|encoding|catalogVersion|UnknownEpoch)`), stored},
 		{regexp.MustCompile(`/disk\.(registryKey|labelFile|labelFormat) `), stored},
-		{regexp.MustCompile(`/(node|fsm|multiraft|control)\.\w+(Key|Prefix|Name|File) untyped (string|rune)`), stored},
+		{regexp.MustCompile(`/(node|fsm|multiraft|control|fsck)\.\w+(Key|Prefix|Name|File) untyped (string|rune)`), stored},
 	}
 )
 
