@@ -69,6 +69,8 @@ block cache was not measured.
 
 - A node decodes and hashes each block before it sends the stored frame, and bazel-remote sends its frames unread: 4.4 against 0.8 CPU seconds in the warm build. Spread over
   Bazel's 16 jobs, that would explain about half of the gap. Clients verify the digest too, but a node that sent unverified blocks could not switch to another replica.
+- A later profile of the warm build had 3.1 CPU seconds on the four nodes: 25% for zstd, 19% for SHA-256, 13% in system calls and 12% in the gRPC handlers. No other cost stands out. Only
+  a stored checksum of each frame could replace the first two, which changes the disk format. A checksum in the memory of the node that took the upload would help only a benchmark, whose client reads from that node.
 - Small calls cost more. With blobs of 4 kB in one run, 48 clients read 7,000 a second against 17,400, and wrote 2,400 against 3,200. One client took 1.8 against 0.5 ms
   to read, and 6.0 against 2.8 ms to write. `net/http` and grpc-go's handler transport are about a third of a read's CPU time.
 - A burst of uploads raised a node's peak memory to 1.2 GB. [A later review](bugs/http2-streams-outside-admission.md) found four gaps in admission.

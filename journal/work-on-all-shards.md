@@ -63,8 +63,27 @@ One seed of 1,200 failed before these changes: seed 5573 at the commit "Decode e
 | `fsck` | 46; 27; 40 s |
 | Idle calls a second of the busiest node, and of the median one | **347 and 120**, against 14 and 7 for 280 shards |
 
-**The idle calls are not flat on a fixed number of hosts.** Each node had 772 replicas instead of 70, and an idle leader still sends a heartbeat every 30 s for each of its shards. In an
+**The idle calls were not flat on a fixed number of hosts.** Each node had 772 replicas instead of 70, and an idle leader still sends a heartbeat every 30 s for each of its shards. In an
 earlier sample, heartbeats, their responses, signals and pings were 90% of all messages. Some leaders were still moving in the last one. Calls to shards were flat: 31 and 33 a second, at the earlier rate of the refresh.
+
+### Flat idle calls
+
+That sample began before the cluster had settled. The script now waits 270 s, for the moves of the leaders and for the late audit after a start, in which each node asks each index shard once.
+Counting the calls by method found two causes.
+
+| Cause | Calls a second | Change |
+|---|---|---|
+| Heartbeats of 134 shards every 30 s, and the responses | 45 on each node | A quiet shard's interval grows with the shards that its node leads. |
+| Quota polls waited for the collector's limit of five rounds a second. They were late, so its five followers kept checking their leader. | Up to 160 on each of those, on a busy machine | A poll without changes is answered at once. |
+
+| 24 nodes with a quota, settled | Busiest node | Median |
+|---|---|---|
+| 3,193 shards, before | 85, and 54 a minute later | 51; 49 |
+| 3,193 shards | 8; 9 | 6; 6 |
+| 266 shards | 8; 7 | 4; 4 |
+
+One message for each pair of hosts with the heartbeats of all their shards was not built. It hides the calls, and leaves a wake-up of each replica and bytes that grow with the shards.
+No heartbeats at all would need another way to restore a replica that an old disk lacks, and to refresh the reports of the clocks. A heartbeat that has something to convey still follows within 30 s.
 
 When those 24 idle nodes were confined to 3 busy cores, they held 10,301 elections in 4 minutes, and did not recover before they were stopped.
 
