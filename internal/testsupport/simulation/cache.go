@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type cachedFile struct {
 	// These are the starts of the last acknowledged write, of the last acknowledged request, and of the last such
 	// request that has kept the file.
 	writtenAt, usedAt, keptAt time.Time
+	// lastKeep is the last attempt to keep the file, or the first with an unknown outcome.
+	lastKeep *span
 	// missedAt is the end of the first request that has found the file absent after an acknowledged write.
 	missedAt time.Time
 }
@@ -53,6 +56,10 @@ func (s *simulation) startCacheClient() *cacheClient {
 		Prefix: core.Path(s.allocateName("cache") + "/"), MaxBytes: choose[int64](2, 8, 16, 24),
 		MaxAge: choose(0, 0, drawDuration(time.Second, 3*time.Second)), KeepReportedAge: drawDuration(time.Second, 6*time.Second),
 	}}
+	if drawBool(0.4) { // The quota is then the lower limit.
+		c.rule.QuotaBytes = c.rule.MaxBytes + 12
+		c.rule.MaxBytes *= 10
+	}
 	s.waitUntil("the rules of the cache are set", func() error { return s.callAnyNode(c.setRules) })
 	for _, i := range s.instances {
 		_ = i.callNode(func(ctx context.Context, n *node.Node) error { return n.Mirror.Refresh(ctx) }) // It may be down.
@@ -60,7 +67,7 @@ func (s *simulation) startCacheClient() *cacheClient {
 	if s.hasStripes {
 		s.stripeRange(c.rule.Prefix+core.Path(fmt.Sprint(rand.IntN(9))), c.rule.Prefix+":")
 	}
-	for range c.rule.MaxBytes {
+	for range cmp.Or(c.rule.QuotaBytes/2, c.rule.MaxBytes) {
 		c.createFile()
 	}
 	return c
@@ -96,7 +103,7 @@ func (c *cacheClient) setRules(ctx context.Context, n *node.Node) error {
 	if err := n.Control.UpdatePolicy(ctx, control.RetentionPart, nested); err != nil {
 		return err
 	}
-	return n.Control.UpdatePolicy(ctx, control.RetentionPart, c.rule)
+	return n.Control.UpdatePolicy(ctx, control.RetentionPart|control.QuotaPart, c.rule)
 }
 
 // useFiles sends request through a node that knows the rule. request returns an error for each of files.
@@ -124,8 +131,10 @@ func (c *cacheClient) useFiles(
 		}
 		if err == nil && (errors.Is(errs[index], core.ErrNotFound) || errors.Is(errs[index], core.ErrPrecondition)) {
 			c.checkAbsence(file)
-		} else if !errors.Is(err, errRuleUnknown) {
-			file.attempts = append(file.attempts, attempt)
+		} else if isRefused := err == nil && errors.Is(errs[index], core.ErrQuotaExceeded); !isRefused && !errors.Is(err, errRuleUnknown) {
+			if file.attempts = append(file.attempts, attempt); isKeep && (file.lastKeep == nil || !file.lastKeep.end.IsZero()) {
+				file.lastKeep = new(attempt)
+			}
 		}
 	}
 }
@@ -255,13 +264,28 @@ func (c *cacheClient) findReasonToKeep(file *cachedFile) string {
 	case c.rule.MaxAge > 0 && file.missedAt.Sub(file.writtenAt) >= c.rule.MaxAge-tolerance:
 		return ""
 	}
-	if total := c.sumLaterFiles(file); total <= c.rule.MaxBytes {
-		return fmt.Sprintf("it and the files that were used later have %d bytes", total)
+	if total, limit := c.sumLaterFiles(file), c.computeLowestLimit(); total <= limit {
+		return fmt.Sprintf("it and the files that were used later have %d bytes, and may have %d", total, limit)
 	}
 	return ""
 }
 
-// sumLaterFiles returns the size of evicted, and of all files whose recorded use may be later than its own.
+// computeLowestLimit returns the size, or nine tenths of the least room that the nested rule has left under the quota.
+func (c *cacheClient) computeLowestLimit() int64 {
+	if c.rule.QuotaBytes == 0 {
+		return c.rule.MaxBytes
+	}
+	room := c.rule.QuotaBytes
+	for _, file := range c.files {
+		if file.isExempt && file.path.HasPrefix(c.rule.Prefix) && len(file.attempts) > 0 {
+			room -= file.size
+		}
+	}
+	return min(room*9/10, c.rule.MaxBytes)
+}
+
+// sumLaterFiles returns the size of evicted, and of all files whose recorded use may be later than its own. Under a
+// quota, that includes the files that may have been kept.
 func (c *cacheClient) sumLaterFiles(evicted *cachedFile) (total int64) {
 	resolution := min(evicted.missedAt.Sub(evicted.writtenAt)/10, time.Second) + 100*time.Millisecond
 	if !evicted.keptAt.IsZero() || slices.ContainsFunc(evicted.attempts, func(attempt span) bool { return attempt.end.IsZero() }) {
@@ -273,6 +297,9 @@ func (c *cacheClient) sumLaterFiles(evicted *cachedFile) (total int64) {
 		isLater := c.hasClockJumped || slices.ContainsFunc(file.attempts, func(attempt span) bool {
 			return !attempt.hasEndedBefore(recordedAt.Add(-2 * clockTolerance))
 		})
+		if c.rule.QuotaBytes > 0 && file.lastKeep != nil {
+			isLater = isLater || !file.lastKeep.hasEndedBefore(evicted.writtenAt.Add(-2*(c.rule.KeepReportedAge+clockTolerance)))
+		}
 		if isLater && !file.isExempt && (file.missedAt.IsZero() || file.missedAt.After(evicted.writtenAt)) {
 			total += file.size
 		}
