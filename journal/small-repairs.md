@@ -54,4 +54,38 @@ In the first 5 s of the largest run:
 The compactions follow the fill, the snapshots and the relistings, and the profile cannot tell those apart. Each of the 12 hosts has half of all metadata there,
 and among 400 hosts it would have 1.5%. A cluster that has settled, and whose departing hosts hold no voter, would show the rest. That was not run.
 
+## A settled cluster
+
+The arithmetic of the limit holds, but it omits two costs that no drain on this design can spare: Pebble's flushes and compactions, 115 µs for each blob in the
+profile below, and the moves of the drained hosts' shards. With the former it is 400 µs, or 80,000 blobs a second.
+
+**The 7,000 a second measured the pacer.** For 30 s after a small save, each index leader starts at 3,900 copies a second, and the script began right after its fill. It now waits that long, and
+until the fill's compactions have ended. The largest cost was then compaction, and Pebble's event log showed why: a snapshot was one file from the shard's first row to its state, which overlaps
+the node's other shards, logs and catalog. It entered level 0, and the level below was rewritten with it. A large snapshot is now one file for each partition, and most go to the last level at once.
+
+`PATH_COUNT=400000 scripts/measure-small-repairs.sh`, 16 nodes on 32 quiet cores, alternately, with 70,000 to 121,000 blobs:
+
+| Snapshot | Blobs a second | µs of CPU each | Seconds until 10% | 50% | 90% | All |
+|---|---|---|---|---|---|---|
+| One file | 19,100; 12,400; 17,800 | 1,195; 1,386; 1,149 | 2.2; 2.2; 1.7 | 4.1; 3.9; 2.9 | 5.6; 5.7; 3.9 | 5.7; 6.0; 4.0 |
+| One for each partition | 27,300; 19,500; 16,800 | 745; 838; 1,115 | 1.4; 1.8; 1.3 | 3.0; 3.8; 3.1 | 4.1; 5.1; 4.1 | 4.4; 5.4; 4.7 |
+
+The CPU time fell in each pair, and the ranges of the rates overlap. **The rate is still 4 to 6.5 times below 110,000.** The nodes keep 16 to 20 cores busy, and the tail is under 0.6 s. A third of the time, and 34 to 46% of the CPU time,
+passes before the first tenth is gone, while the shards move. From 10 to 90%, the drain moves 22,000 to 36,000 blobs a second.
+
+One profile each, of 12 nodes on a busy machine with about 125,000 blobs:
+
+| CPU seconds | One file | One for each partition |
+|---|---|---|
+| Pebble's compactions and flushes | 21.6 | 14.6 |
+| All | 64.8 | 62.9 |
+
+The second had seven index shards instead of four. In the first, applying the commands took 16%, the blob catalog's lookups 10%, sending and receiving snapshots 6%, and the drained hosts' compaction of their segments 5%.
+Nothing else is large. Sorted lookups through one iterator saved 15% of a probe's 4%, and were dropped.
+
+## Mutations
+
+The simulation catches a batch that lists another content's blob, and one that ignores the epoch of its copies. Three others survived 400 seeds, and are not kept: a batch that trusts its copies
+without the probe, one that ignores the hosts of the remaining replicas, and one that stores unverified bytes, which no seed has reached with a damaged source.
+
 Small *fragments*, rebalancing and queued requests are still repaired singly.
