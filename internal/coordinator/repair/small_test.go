@@ -1,0 +1,48 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+// The members predict that both other replicas stay, so only the probe after the copy can find that they are gone.
+func TestBatchOfADrainUnlistsNothingWhileTheOtherReplicasAreMissing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const drained = 1
+		c := startFilledCluster(t, 11, 22, 0)
+		client := index.NewClient(c.Nodes[0].Router)
+		require.Positive(t, c.countListing(c.small, drained))
+		for _, fingerprint := range c.small {
+			entry, err := client.Lookup(t.Context(), fingerprint)
+			require.NoError(t, err)
+			for _, replica := range entry.Replicas {
+				if holder := slices.Index(c.ids, replica.Node); holder != drained && slices.Contains(core.ListNodes(entry.Replicas), c.ids[drained]) {
+					require.NoError(t, c.Nodes[holder].Blobs.Delete([]blob.Key{{Fingerprint: fingerprint, ID: replica.Blob}}))
+				}
+			}
+		}
+
+		require.NoError(t, c.Nodes[0].DrainMember(t.Context(), c.ids[drained]))
+		for range 100 {
+			time.Sleep(50 * time.Millisecond)
+			for position, answer := range client.LookupEach(t.Context(), c.small) {
+				require.NoError(t, answer.Err)
+				if replicas := answer.Entry.Replicas; !slices.Contains(core.ListNodes(replicas), c.ids[drained]) {
+					for _, replica := range replicas {
+						holder := c.Nodes[slices.Index(c.ids, replica.Node)]
+						require.NoError(t, holder.Blobs.CheckPresence(blob.Key{Fingerprint: c.small[position], ID: replica.Blob}))
+					}
+				}
+			}
+		}
+		require.Zero(t, c.countListing(c.small, drained))
+	})
+}
