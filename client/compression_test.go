@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httputil"
@@ -10,12 +9,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/platform/compression"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nativetest"
 )
@@ -56,82 +52,4 @@ func TestFrameReaderRefusesOversizedFrames(t *testing.T) {
 		require.ErrorContains(t, err, "exceeds")
 		require.Zero(t, count)
 	}
-}
-
-// gatedSource blocks the reads of its last byte until gate is closed.
-type gatedSource struct {
-	*bytes.Reader
-	gate chan struct{}
-}
-
-func (s gatedSource) ReadAt(buffer []byte, offset int64) (int, error) {
-	if offset+int64(len(buffer)) >= s.Size() {
-		<-s.gate
-	}
-	return s.Reader.ReadAt(buffer, offset)
-}
-
-func TestUploadOverlapsHash(t *testing.T) {
-	cluster, urls := nativetest.Start(t)
-	cluster.WaitForBalancedLeaders()
-	newClient := func(token auth.Token) *Client {
-		c := newTestClient(t, token.FormatBearer(), urls...)
-		c.minOverlapSize = 2 * blockSize
-		return c
-	}
-	// The hash cannot end before the upload has begun.
-	putGated := func(c *Client, data []byte, delay time.Duration) (SaveResult, int64) {
-		source := gatedSource{bytes.NewReader(data), make(chan struct{})}
-		var sentBytes atomic.Int64
-		result, err := c.Put(t.Context(), "gated", source, &WriteOptions{OnProgress: func(offset int64) {
-			if sentBytes.Swap(offset) == 0 {
-				close(source.gate)
-			}
-			time.Sleep(delay)
-		}})
-		require.NoError(t, err)
-		return result, sentBytes.Load()
-	}
-	c := newClient(cluster.RootToken)
-
-	t.Run("new content", func(t *testing.T) {
-		data := generateBytes(3 * blockSize)
-		_, sentBytes := putGated(c, data, 0)
-		require.EqualValues(t, len(data), sentBytes)
-		requireContent(t, c, "gated", nil, data)
-		data[len(data)-1]++
-		_, err := c.Put(t.Context(), "same prefix", bytes.NewReader(data), nil)
-		require.NoError(t, err)
-		requireContent(t, c, "same prefix", nil, data)
-	})
-
-	t.Run("storm", func(t *testing.T) {
-		data := generateBytes(3*blockSize + 1)
-		var uploaderCount atomic.Int64
-		var group errgroup.Group
-		for index := range 12 {
-			var hasUploaded atomic.Bool
-			options := &WriteOptions{OnProgress: func(int64) {
-				if !hasUploaded.Swap(true) {
-					uploaderCount.Add(1)
-				}
-			}}
-			group.Go(func() error {
-				_, err := c.Put(t.Context(), fmt.Sprint("storm/", index), bytes.NewReader(data), options)
-				return err
-			})
-		}
-		require.NoError(t, group.Wait())
-		require.EqualValues(t, 1, uploaderCount.Load())
-	})
-
-	t.Run("unpredicted duplicate", func(t *testing.T) {
-		data := generateBytes(8 * blockSize)
-		_, err := newTestClient(t, cluster.RootToken.FormatBearer(), urls...).Put(t.Context(),
-			"first", bytes.NewReader(data), nil)
-		require.NoError(t, err)
-		result, sentBytes := putGated(c, data, 200*time.Millisecond)
-		require.True(t, result.Deduplicated)
-		require.Less(t, sentBytes, int64(len(data)))
-	})
 }

@@ -35,12 +35,16 @@ func (*pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 // newSimulatedClient returns a client for use in a synctest bubble, whose first request goes to handlers[0].
 // A nil handler refuses connections.
 func newSimulatedClient(t *testing.T, handlers ...http.HandlerFunc) *Client {
+	return newSimulatedClientWithToken(t, "", handlers...)
+}
+
+func newSimulatedClientWithToken(t *testing.T, token string, handlers ...http.HandlerFunc) *Client {
 	const addressPrefix = "node.invalid:"
 	var urls []string
 	for index := range handlers {
 		urls = append(urls, "http://"+addressPrefix+strconv.Itoa(index))
 	}
-	c := newTestClient(t, "", urls...)
+	c := newTestClient(t, token, urls...)
 	c.transport.Proxy = nil
 	c.transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
 		index, _ := strconv.Atoi(strings.TrimPrefix(address, addressPrefix))
