@@ -15,12 +15,14 @@ short-lived files would be coded for nothing. A prototype without failure handli
 |---|---|---|
 | Two uploads of one content | The fragments are listed before the link, and the loser continues as a duplicate. | Several encodings in an entry would keep the single round of log writes. That saves 2 ms of a save that takes tens, and every probe, plan and read would have to handle them. |
 | A host that fails or is late | Acknowledge with k+2 fragments that survive any zone, and list a placeholder that repair replaces. | Waiting for all k+m makes each save as slow as the slowest of up to 20 disks. A rebuild before the acknowledgement reads the whole file again. |
-| Too few fragments | Three hosts decode replicas from the sealed fragments. | A rebuild moves fewer bytes. But the replicas are needed anyway, to heal an entry whose encoding is damaged, and they need no spare host in the right zone. |
+| Too few fragments | Spare hosts rebuild them. Without those, three hosts decode replicas from the sealed fragments. | Rebuilds alone do not suffice. Replicas are needed to heal an entry whose encoding is damaged, and they need no spare host in the right zone. |
 | The scheme, before the stored size is known | The first 8 blocks predict it. | The declared size would give a compressible file of 10 MB sixteen fragments on hard disks, which no conversion narrows. |
 | A body that may be a duplicate | It waits in the local spool, and never leaves the node. | Streaming it costs 1.5 network bytes for each byte, and all of its compression. |
 | No memory for a stripe | Spool the body, and wait for memory once it has arrived. | Waiting first lets 10 slow clients hold all of a node's memory. Replicas would triple the work just when the node is busiest. |
 
-With three zones, the codes have no spare fragment beyond a zone, so every failure during an upload leads to replicas.
+With three zones, the codes have no spare fragment beyond a zone, so the first version wrote replicas after every failure during a body: 3 more bytes for each, and then a conversion. A rebuild of one fragment of
+`rs(6,3)` writes a sixth of a byte. It is the urgent rebuild that duplicates already use, and gets one attempt. A body above 1 GiB gets none, because its sealed fragments could be fenced meanwhile.
+A host cannot join in the middle of a body instead, since the coordinator has discarded the earlier stripes.
 
 ## Simulation
 
