@@ -87,5 +87,6 @@ Nothing else is large. Sorted lookups through one iterator saved 15% of a probe'
 
 The simulation catches a batch that lists another content's blob, and one that ignores the epoch of its copies. Three others survived 400 seeds, and are not kept: a batch that trusts its copies
 without the probe, which a package test catches, one that ignores the hosts of the remaining replicas, and one that stores unverified bytes, which no seed has reached with a damaged source.
+`TestBatchOfADrainCopiesNoDamagedReplica` catches the last.
 
 Small *fragments*, rebalancing and queued requests are still repaired singly.

@@ -46,3 +46,41 @@ func TestBatchOfADrainUnlistsNothingWhileTheOtherReplicasAreMissing(t *testing.T
 		require.Zero(t, c.countListing(c.small, drained))
 	})
 }
+
+// A source sends its stored bytes unverified, and the target stores them under the content's hash.
+func TestBatchOfADrainCopiesNoDamagedReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const drained = 1
+		c := startFilledCluster(t, 8, 64, 0)
+		client := index.NewClient(c.Nodes[0].Router)
+		original := client.LookupEach(t.Context(), c.small)
+		for position, answer := range original {
+			require.NoError(t, answer.Err)
+			if replicas := answer.Entry.Replicas; slices.Contains(core.ListNodes(replicas), c.ids[drained]) {
+				for _, replica := range replicas[1:] {
+					require.Positive(t, c.CorruptBlobs(slices.Index(c.ids, replica.Node), c.bodies[position]))
+				}
+			}
+		}
+
+		require.NoError(t, c.Nodes[0].DrainMember(t.Context(), c.ids[drained]))
+		addedCount := 0
+		for range 200 { // A later repair would replace a damaged copy.
+			time.Sleep(50 * time.Millisecond)
+			for position, answer := range client.LookupEach(t.Context(), c.small) {
+				require.NoError(t, answer.Err)
+				for _, added := range core.SubtractLocations(answer.Entry.Replicas, original[position].Entry.Replicas) {
+					stored, err := c.Nodes[slices.Index(c.ids, added.Node)].Blobs.OpenReader(blob.Key{Fingerprint: c.small[position], ID: added.Blob})
+					require.NoError(t, err)
+					_, err = stored.ReadBlock(0, make([]byte, stored.Layout().GetDataSize(0)))
+					stored.Close()
+					require.NoError(t, err)
+					addedCount++
+				}
+				original[position] = answer
+			}
+		}
+		require.Positive(t, addedCount)
+		require.Zero(t, c.countListing(c.small, drained))
+	})
+}
