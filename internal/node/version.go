@@ -4,14 +4,21 @@ import (
 	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/database"
 	"github.com/wutong-build/dedupvol/internal/service/upgrade"
+	"github.com/wutong-build/dedupvol/internal/storage/fsm"
 )
 
 // openVersionGate starts the endpoint at the version of the data directory.
 func (n *Node) openVersionGate() error {
 	format := n.startFormat
-	// A node that crashed while it entered a cluster must not bring that cluster's version to another.
-	if n.Endpoint.Cluster() == 0 && format != initialFormat {
+	hasReplicas, err := n.hasStoredReplicas()
+	if err != nil {
+		return err
+	}
+	// A node that crashed while it entered a cluster must not bring that cluster's version to another. One with replicas
+	// has lost the cluster's ID to a truncated log.
+	if n.Endpoint.Cluster() == 0 && !hasReplicas && format != initialFormat {
 		format = initialFormat
 		if err := writeFormat(n.config.FS, n.config.Directory, format); err != nil {
 			return err
@@ -21,6 +28,14 @@ func (n *Node) openVersionGate() error {
 	n.Endpoint.SetVersions(versions)
 	upgrade.ServePreparation(n.Endpoint)
 	return versions.Prepare(format.prepared)
+}
+
+func (n *Node) hasStoredReplicas() (exists bool, _ error) {
+	err := database.Scan(n.db, []byte{fsm.StatePrefix}, []byte{fsm.StatePrefix + 1}, func(_, _ []byte) error {
+		exists = true
+		return nil
+	})
+	return exists, err
 }
 
 func (n *Node) storeVersions(active, prepared core.ClusterVersion) error {

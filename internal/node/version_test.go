@@ -1,14 +1,18 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/database"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -31,6 +35,28 @@ func requireVersion(t *testing.T, cluster *nodetest.Cluster, expected core.Clust
 
 func TestNewClusterStartsAtTheNewestVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { requireVersion(t, nodetest.Start(t, 3), core.MaxVersion) })
+}
+
+// Pebble ingests a snapshot past its log, so a truncation of that can remove the cluster ID and keep the replicas.
+func TestNodeThatLostItsClusterIDKeepsTheFormatOfItsReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3)
+		cluster.StopNode(1)
+		db, err := database.Open(database.Config{
+			FS: cluster.Disks[1], Directory: "/data/metadata", Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(node.ForgetCluster(db), db.Close()))
+		for _, address := range cluster.Addresses {
+			cluster.Network.SetBlocked(cluster.Addresses[1], address, true)
+		}
+		require.NoError(t, cluster.StartNode(1))
+		require.Zero(t, cluster.Nodes[1].Endpoint.Cluster())
+		requireVersion(t, cluster, core.MaxVersion)
+
+		cluster.Network.Heal()
+		cluster.WaitUntilReady()
+	})
 }
 
 func TestNodesKeepTheVersionOfTheirClusterUntilOneRaisesIt(t *testing.T) {
