@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -42,6 +43,7 @@ var (
 	hungBulkDisk     = fault{"hung --disk", onVictim(func(i *instance) { i.breakBulkDisk(bulkHangs) })}
 	restoredBulkDisk = fault{"old copy of a --disk", onVictim(restoreBulkDisk)}
 	damagedExtent    = fault{"truncated or deleted extent", onVictim(damageExtent)}
+	replacedBulkDisk = fault{"replaced --disk", onVictim(replaceBulkDisk)}
 	interruptedMove  = fault{"kill or power cut at an fsync of a --disk", atSync(
 		[]string{"/extents", "/extents/*", "/extents/*", "/files-*"}, 10*time.Second,
 		func(i *instance) { i.restartAfter(choose(i.cutPower, i.killProcess, i.killProcess)) },
@@ -57,8 +59,7 @@ var bulkDiskFaults = []fault{
 		},
 	},
 	{"unmounted --disk", onVictim(unmountBulkDisk)},
-	{"replaced --disk", onVictim(replaceBulkDisk)},
-	restoredBulkDisk, damagedExtent,
+	replacedBulkDisk, restoredBulkDisk, damagedExtent,
 	interruptedMove,
 	{"swapped --disk directories", func(i *instance) { i.reconfigure(i.disk.swapBulkDisks) }},
 	{"drained --disk", drainBulkDisk},
@@ -72,7 +73,8 @@ func (s *scenario) addBulkDisks() {
 	s.tunables.Blob.HotReadRate = choose(0, 0.01)
 	enabled := []fault{choose(bulkDiskFaults...), choose(bulkDiskFaults...), choose(bulkDiskFaults...)}
 	// Few seeds would otherwise reach the marks of a failed, hung or rescanned disk, and of one that a new node takes over.
-	enabled = append(enabled, failedBulkDisk, hungBulkDisk, interruptedMove, choose(damagedExtent, restoredBulkDisk))
+	enabled = append(enabled, failedBulkDisk, hungBulkDisk, interruptedMove, choose(damagedExtent, restoredBulkDisk),
+		choose(interruptedMove, replacedBulkDisk))
 	if s.hasOperatorFaults {
 		enabled = append(enabled, removedMetadata)
 	}
@@ -143,9 +145,19 @@ func (d *disk) swapBulkDisks() {
 	}
 }
 
+// replaceBulkDisk first saves contents that no client overwrites, so that their lost blobs need a repair.
 func replaceBulkDisk(i *instance) {
-	i.disk.moveBulkDisk(choose(bulkDirectories...), "/discarded")
-	i.lastLossAt = time.Now()
+	var saves sync.WaitGroup
+	defer saves.Wait()
+	for range 6 {
+		sent := i.beginSave(core.Path(i.allocateName("build/new")), i.createContent(1+rand.IntN(2*blockSize)))
+		saves.Go(func() { i.sendSaveTo(context.Background(), i, sent) })
+	}
+	time.Sleep(2*time.Second + 2*i.tunables.EpochInterval)
+	if i.mayLoseDisk() {
+		i.disk.moveBulkDisk(choose(bulkDirectories...), "/discarded")
+		i.lastLossAt = time.Now()
+	}
 }
 
 // unmountBulkDisk mounts the disk again, also if its blobs were repaired or deleted meanwhile.
