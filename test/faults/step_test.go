@@ -105,6 +105,14 @@ func (h *harness) interruptSave(seed uint64, step saveStep, action stepAction) b
 	outcomes, isSuspended := runToBreakpoint(save.coordinator, breakpoint, func() history.Outcome {
 		return h.load.ExecuteOperation(workload.NewHTTPDriver(save.coordinator.Endpoint), operation)
 	})
+	if isSuspended && step.step == faultinject.StepSeal {
+		// If the offer omits the coordinator, the first seal follows its timeout.
+		testcluster.WaitUntil(h.t, func() error {
+			hasFirstSeal := len(save.coordinator.FindReplicas(content.Generate())) > 0
+			isSuspended = len(outcomes) == 0
+			return testcluster.Checkf(hasFirstSeal || !isSuspended, "%s has no replica", save.coordinator.Name)
+		})
+	}
 	if isSuspended {
 		if step.isDuplicate { // The suspended save now holds the last ref, if it holds any.
 			h.load.ExecuteOperation(h.load.Client, workload.NewDelete(path+"-original"))

@@ -40,8 +40,9 @@ const StepPrepareUpgrade Step = "prepare upgrade"
 
 // matchersByStep refers to the declaration of each call, so the removal of one is a compile error.
 var matchersByStep = map[Step]func(request []byte) bool{
-	StepClaim:  index.IsClaimRequest,
-	StepSeal:   upload.IsPutRequest,
+	StepClaim: index.IsClaimRequest,
+	// A large cluster seals a single small body by an offer, and by a Put once that has timed out.
+	StepSeal:   func(request []byte) bool { return upload.IsOfferRequest(request) || upload.IsPutRequest(request) },
 	StepCommit: index.IsCommitRequest,
 	StepProbe:  probe.IsProbeRequest,
 	StepLink:   namespace.IsLinkRequest,
