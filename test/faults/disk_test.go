@@ -84,8 +84,11 @@ func (h *harness) saveReplicaOn(node *testcluster.Node, size int) []byte {
 	content := workload.Content{Seed: h.random.Uint64(), Size: size}
 	testcluster.WaitUntil(h.t, func() error {
 		content.Seed++
-		outcome := h.load.ExecuteOperation(workload.NewHTTPDriver(node.Endpoint),
-			workload.NewPut(fmt.Sprint(workload.Prefix, "placed/", content.Seed), content))
+		operation := workload.NewPut(fmt.Sprint(workload.Prefix, "placed/", content.Seed), content)
+		if content.Seed%2 == 0 { // An offer reaches only voters of index shards, and node may be none.
+			operation.Variant = workload.VariantExpectContinue
+		}
+		outcome := h.load.ExecuteOperation(workload.NewHTTPDriver(node.Endpoint), operation)
 		return testcluster.Checkf(outcome == history.Succeeded && len(node.FindReplicas(content.Generate())) > 0,
 			"%s has no replica after a save that is %s", node.Host, outcome)
 	})

@@ -31,6 +31,10 @@ func (d httpDriver) sendOperation(ctx context.Context, operation Operation) repl
 		_, err := endpoint.PutDigestFirst(ctx, operation.Path, testcluster.HashContent(content), content, headers...)
 		return newReply(testcluster.Response{}, err)
 	}
+	if operation.Kind == history.Put && operation.Variant == VariantExpectContinue {
+		headers = append(headers, "Expect", "100-continue",
+			testcluster.ChecksumHeader, testcluster.HashContent(content).String())
+	}
 	return newReply(endpoint.Call(ctx, methodsByKind[operation.Kind], "/v1/files/"+operation.Path,
 		bytes.NewReader(content), headers...))
 }

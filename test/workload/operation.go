@@ -19,6 +19,8 @@ const (
 	// variantPartial reads only the last suffixLength bytes.
 	variantPartial
 	variantCount
+	// VariantExpectContinue declares the hash with the body, which is then never offered. The random load does not draw it.
+	VariantExpectContinue
 )
 
 const (
