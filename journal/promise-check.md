@@ -755,7 +755,7 @@ so it does not test the seals that overwrite the zeros ahead of small blobs.
 
 ## Tenth check
 
-This check combines the features of version 5 with each other, and with procedures and faults. A model that wrote none of them wrote it. It ran on builds from `d9c44d8c` on,
+This check combines the features of version 5 with each other, and with procedures and faults. A model that wrote none of them wrote it. It ran on builds from `d9c44d8c` to `b5049739`,
 as 3 to 12 processes on six shared cores, with their data on tmpfs. Its scripts are not in the repository. Partitions dropped packets in the kernel. Power cuts, delays, clock jumps and
 stalled syncs came from the fault injector. All runs used `--reclaim-delay 0s` and `--epoch-interval 1s`.
 
@@ -776,15 +776,18 @@ Each run also plants seven wrong records in its own history, such as a lost file
 
 ### Results of the tenth check
 
+No run showed a loss or a wrong answer, apart from that exception of P1, which has since been closed. The runs recorded about 725,000 operations and 1,370 faults and restarts. About a third
+of those operations are the items of batches, listings and recursive deletes. The last pass, on `b5049739`, had 20 runs with 113,489 operations and 194 faults, and all passed.
+
 | Promise | Scenario |
 |---|---|
-| P1 to P5 through every front end | 3, 4 and 9 hosts, with zones, distant sites or `--disk`. Up to two faults overlap, while shards split. Some paths have concurrent writers, and three clients race to create each of a series of trees. |
-| A tree is one whole version, and keeps its files | Saves race the delete of their base, and the reclamation of the same version. |
+| P1 to P5 through every front end | 3 to 10 hosts, with zones, distant sites or `--disk`. Up to two faults overlap, and three in one run on 10 hosts, while shards split. Later runs audit every 4 s. Some paths have concurrent writers, and three clients race to create each of a series of trees. |
+| A tree is one whole version, and keeps its files | Saves race the delete of their base, and the reclamation of the same version. One run saves 44 versions of 12,000 files. |
 | Trees under retention, a trash and a quota can be backed up and restored | Backups run during faults. Each restored path must have a value that a read during the backup could have returned. Restores meet a power cut, and one races the reclamation of its trees. |
-| A reported blob stays for its time | Builds use a cache that is too small for them, and read each reported blob 1 s before that time ends. |
+| A reported blob stays for its time | Builds use a cache that is too small for them, beside other writers, a quota and clock jumps. They read each reported blob 1 s before that time ends. |
 | Eviction removes only the excess, into the trash | Files and trees in a striped directory, during faults. All evicted paths are restored and read. |
 | The upgrade from `e0dbde8` can be rolled back and finalized | 5 and 9 hosts: upgrade, rollback, upgrade, and a finalization beside a power cut while shards split. Clients try trees and the build cache before and after it. |
-| P6 for coded uploads | Up to three of 11 hosts lose power during the body, and all after the acknowledgement. The files are read while two stay absent. |
+| P6 for coded uploads | Up to three of 11 or 12 hosts lose power during the body, and all after the acknowledgement. The files are read while two hosts or a zone stay absent, or one host after three had failed. |
 | An open multipart upload is never lost | Each request goes to a random node. Parts repeat those of objects that are deleted and reclaimed meanwhile. Sizes, ETags and checksums are compared. |
 | A mount keeps its version | Its tree is deleted, overwritten or evicted; a host is drained and removed; the mount is suspended past its lease. |
 | A maintenance and a second failure lose nothing | One of four zones, or of three sites, is away, and another host is destroyed. |
@@ -792,6 +795,8 @@ Each run also plants seven wrong records in its own history, such as a lost file
 | One old, emptied or corrupted disk loses nothing | The cluster grows from 7 to 8 hosts and shrinks again. |
 | A full cluster reads, mounts, backs up and evicts | 4 and 8 hosts, with `--max-requests 16` and a power cut |
 | After a forced recovery, `fsck` lists all that is lost, and trees can be saved again | Two to five of 6 to 9 hosts are destroyed, beside lagging survivors. |
+| A large snapshot replaces a replica atomically | A lagging node loses power three times while it catches up, and two nodes are drained. In two runs, `e0dbde8` then opens those disks. |
+| Idle shards survive a failure | About 100 shards on 5 hosts are idle for 45 s or more. One clock then jumps by 30 hours under a retention rule, and another host fails. |
 | An abandoned write never undoes a later one | Ten kinds of write through a node that is paused, cut off or delayed |
 | Quotas, `--since-read`, `--keep-last`, immutability and `find` apply to trees | Directed cases, with ten ways to read a tree |
 | A token has the same prefixes on every front end, and a revocation ends it | 14 calls, on each node after a power cut |
@@ -804,7 +809,11 @@ Each run also plants seven wrong records in its own history, such as a lost file
 | `status` could report a splitting shard as unavailable. | [Fixed](bugs/status-forgot-a-leader-probe.md) |
 | After a forced recovery, a node's cache can still serve a content that `fsck` lists as lost. One successful read therefore does not show that a file has survived. | The bytes are right. The manual already relies on `fsck`. |
 
+Five failures were mistakes of the scripts. One killed three hosts in two zones instead of one zone, and one ignored that cached content. The others were a planted record on a deleted path, two
+trees that differed in the mode of their root, and a kept blob that a rule was expected to delete. Until the last runs, the gRPC client also often failed to reconnect after a power cut of all nodes,
+so earlier runs read fewer reported blobs.
+
 ### Not covered by the tenth check
 
 Separate machines, real disks, TLS, OIDC and the default intervals; real build tools, whose protocols the scripts spoke instead; output directories in action results; image manifests; trees of
-more than 300 entries; and files above 64 MiB. The injected power cut spares directory changes. The checker tests necessary conditions for each path, and searches for no linearization.
+more than 12,120 entries; and files above 65 MiB. No run confirmed a merge of shards, or restored an old disk beside idle shards. The injected power cut spares directory changes. The checker tests necessary conditions for each path, and searches for no linearization.
