@@ -237,3 +237,61 @@ A false gap would replace a live shard. So every member must answer, each lists 
 the left shard ignores the command unless it still ends at the gap.
 
 With the fix, the 5,934 of the 100,000 seeds that destroy a quorum pass, and so do seeds 1 to 1,600. Only 23237 closes a gap.
+
+## Seeds from 5,000,001, at version 5
+
+Each batch of 500 ran on the newest commit, from d9c44d8c to b5049739. A seed took 6.4 to 8.7 s of CPU on a saturated machine. The goal was 10,000.
+
+| Seeds | Commits | Failed |
+|---|---|---|
+| 5000001 to 5003500 | d9c44d8c, 8b5b7f30, 24b496cd, aa40a6b6, 8cf684f2, 6bb6899e, dddcb7b7 | Three, below |
+| 5003501 to 5004500 | f36613d8, 849ea90e | None. Five were killed at about 10 GB for lack of memory, and passed alone. |
+| 5004501 to 5006000 | 43d6cd14, b5049739, which have all three fixes | None |
+
+| Seed | Defect of the product |
+|---|---|
+| 5000282 | [A stale entry confirmed a deleted blob of an old disk](bugs/stale-entry-confirmed-a-restored-blob.md), which stayed as an orphan |
+| 5000942 | [A node panicked when its log was shortened during a report](bugs/report-read-a-shortened-log.md) |
+| 5003055 | [A truncated log lowered `FORMAT`](bugs/truncated-log-lowered-the-format.md) |
+
+None lost a file or gave a wrong answer. Each fix changes the schedule, so its test is the evidence, and not a replay.
+
+### The cost of a seed
+
+The profile is flat. The cost grows with hosts times shards, from 0.5 s with 6 shards to 43 s with 185.
+
+| Change | Result, from one run each of three to six seeds |
+|---|---|
+| Goroutines start with 16 KiB of stack | 5 to 19% less CPU. Kept. |
+| Transparent huge pages as well | No gain on this VM: the system time rose by as much as the user time fell. |
+| A limit on the shards | Not tried, because it checks less. Seed 5000942 had dozens. |
+
+### The mutations
+
+The runner tried one mutation at a time on consecutive seeds. It now runs each seed once without a mutation, notes which conditions that evaluates, and tries
+the cheapest seeds first. That caught 165 of 196 within 20 minutes on about 7 cores. Ranking by the seed's number deferred the expensive seeds that rare mutations need, so
+the rank is now the number of seeds that have evaluated the mutation.
+
+209 of 211 were caught, each on one of eight builds between 8b5b7f30 and 43d6cd14. Of the 77 for trees, offers, notices, coded uploads and the numbered rules, 76 were caught again
+on 43d6cd14 within about 300 seeds. That run ended before it caught `offer-links-one-replica`.
+
+| Survived 100 seeds or more | Cause | Change before it was caught |
+|---|---|---|
+| `rule-10-link-with-current-epoch`, `rule-10-follower-hit-with-current-epoch` | A duplicate could not stall after its probe. | It can. |
+| `inventory-sums-ignore-commands` | Wrong sums mostly cost only reads. | An audit of a converged cluster must read no row. |
+| `disk-offline-blobs-not-repaired` | The operator removed the disk, and its contents were soon overwritten. | The operator waits for the repair, of contents that stay. |
+| `disk-duplicate-file-kept`, `extent-records-not-adopted`, `fsync-subdirectories`, `fsync-replay` | Few faults met their fsync. | Each such fault starts a save. |
+| `trash-unknown-to-forced-recovery`, `tree-recovery-skips-group-refs`, `tree-recovery-skips-registration` | A lost quorum seldom takes such a row and spares its owner. | Each forced recovery loses one. |
+| `histogram-dates-bytes-late` | A later limit on the histogram undid it. | The mutation omits that too. |
+
+**Two survive.** `forced-without-remnants` survived several hundred seeds, and about 60 more that were selected for their lost hosts. None of those 60 reached the
+trim that `forced-parent-replaces-descendants` omits. A temporary build that gave every seed this incident caught both, and `TestRecoveryTakesEachRangeFromItsNewestCopy`
+fails with either. The incident probably needs a split that one survivor has missed and another holds only half of. No search reached the 5,000 seeds of `make mutations`.
+
+`inventory-omits-ranges` and `rebuild-omits-a-partial-sum` are new. A mutation that removes one of three voters without a joint configuration was tried and dropped: the
+loss needs a cluster that is drained to two hosts. `TestOneOfThreeVotersLeavesByAJointConfiguration` fails with it.
+
+### Rare coverage marks
+
+The runner counted hits, and one seed can repeat a mark. Counted by seeds, the rarest was reached by 9 of 500, so 200 seeds missed it one time in 40. With directed
+faults for claims, coded uploads, pull storms and disks, the rarest is reached by 22 of 500, and is missed about one time in 8,000.
