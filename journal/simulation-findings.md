@@ -273,7 +273,7 @@ the cheapest seeds first. That caught 165 of 196 within 20 minutes on about 7 co
 the rank is now the number of seeds that have evaluated the mutation.
 
 209 of 211 were caught, each on one of eight builds between 8b5b7f30 and 43d6cd14. Of the 77 for trees, offers, notices, coded uploads and the numbered rules, 76 were caught again
-on 43d6cd14 within about 300 seeds. That run ended before it caught `offer-links-one-replica`.
+on 43d6cd14 within about 420 seeds. That run ended before it caught `offer-links-one-replica`.
 
 | Survived 100 seeds or more | Cause | Change before it was caught |
 |---|---|---|
