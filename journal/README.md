@@ -83,6 +83,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Round trips and bytes between sites](site-locality.md)
 - [A site above the zone](sites.md)
 - [Drains and repairs of small replicas](small-repairs.md)
+- [The outage of a zone](zone-outage.md)
 
 ## Trees
 
@@ -120,6 +121,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Proof of possession](proof-of-possession.md)
 - [Traces of requests](request-traces.md)
 - [The gRPC cache for Bazel and moon](remote-execution-api.md)
+- [The cost of a multipart upload](multipart-cost.md)
 
 ## Policies and administration
 
@@ -182,6 +184,8 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Batches that reach every index shard](scattered-batches.md)
 - [Small saves beside large files at full size](small-beside-large.md)
 - [The goals for small files at full size](goals-full-size.md)
+- [The leader's time is fetched beside the offer](leader-time-prefetch.md)
+- [The tail on VMs with stolen time](stolen-time.md)
 
 ## Testing
 

@@ -332,7 +332,7 @@ stolen time and its count of such requests have a correlation of 0.7. Two thirds
 | Fill, with `--split-rows 20000` | 77,000 files/s over 80 s, and 99,000 in the last 20 s of its first minute, at 1.7 ms of CPU a file. A quarter of the cores were idle. The 31,884 unknown outcomes of the last run are gone. |
 | 2,000 agents read one 256 MiB layer at once | Half of the machines had finished after 6.1 s, 90% after 7.4 s, and the last after 14.2 s. |
 | New files from 32 MiB, in `fleet-artifacts` | p50 1.4 s, p99 5.8 s |
-| Replicas on a node | The median was 25, but at least one node had none in every sample. We did not find out which, or why. |
+| Replicas on a node | The median was 25, but at least one node had none in every sample. [The cause](placement-groups.md#nodes-without-a-replica) was found later. |
 
 **The next limit is the namespace leader's host for the tail, and wakeups for the cost.** [The goals](goals-full-size.md) lists what was built against each.
 
@@ -341,3 +341,60 @@ stolen time and its count of such requests have a correlation of 0.7. Two thirds
 So far e0dbde8 and version 5 have run at full size only on different VMs, whose noise differs as much as the versions do. How do they compare when they alternate on the same 100 VMs? Does the
 [quicker verdict on a starved node](stolen-time.md) shorten the tail? Is every file that the fill and the later phases had acknowledged readable after a power cut at the peak, when a whole zone then stays
 absent? And what do one prefix and twice the capacity get, which no run has measured at this size?
+
+The code is db13a168. Each version filled its own cluster, e0dbde8 to 4.5 million paths in 985 shards, and version 5 to 5.1 million in 1,200. *Slower verdict* is db13a168 with the commit "Find a starved processor within
+seconds" reverted, on the same data. The builds alternated, and each run of 60 s began about 45 s after a restart. The whole took 47 minutes and 310 core-hours.
+**Other tenants took only 3 to 5% of the VMs' time,** against 11% in the last run, so compare only within this section. No request failed at the peak, and no read was wrong in any phase.
+
+| The design peak, three runs | New save, p50 in ms | Limit | Over it | p99 in ms | Round trip, p99 | Over that | CPU for a request, ms | Disk bytes for a new byte | Elections |
+|---|---|---|---|---|---|---|---|---|---|
+| e0dbde8 | 33; 27; 28 | 11.0; 9.6; 9.3 | 3.0; 2.9; 3.0 | 602; 307; 1,007 | 34; 28; 45 | 18; 11; 22 | 4.7; 4.6; 4.5 | 15; 19; 19 | 239; 56; 144 |
+| Slower verdict | 15; 15; 15 | 8.3; 8.0; 7.9 | 1.9; 1.9; 1.8 | 224; 153; 405 | 30; 19; 54 | 7.5; 8.2; 7.5 | 3.1; 3.1; 3.0 | 15; 15; 14 | 23; 32; 40 |
+| **Final** | 15; 15; 16 | 8.3; 8.1; 8.4 | 1.9; 1.9; 1.9 | **123; 228; 107** | 22; 42; 25 | 5.6; 5.5; 4.3 | 3.1; 3.1; 3.0 | 13; 16; 14 | 50; 146; 67 |
+| Goal | | | 2 | 150 | | 3 | 1.5 | 6 | 0 |
+
+The quicker verdict by itself lowers the p99 from about 7.7 round trips' to 5.1, and doubles to quadruples the elections. In milliseconds the two ranges overlap.
+
+| Steps of the final code's worst run, mean ms | All | `offer` | `lookup` | `seal` or `probe` | `link` | `commit`, beside `link` | `resolve` | `open` |
+|---|---|---|---|---|---|---|---|---|
+| New save, typical | 14 | 3 | 1 | 1 | 7 | 8 | | |
+| Its slowest 1% | 321 | 66 | 25 | 40 | 151 | 90 | | |
+| Duplicate with a body, typical | 11 | 2 | 0 | 1 | 7 | | | |
+| Its slowest 1% | 283 | 50 | 12 | 43 | 166 | | | |
+| Read, typical | 7 | | | | | | 5 | 1 |
+| Its slowest 1% | 182 | | | | | | 111 | 65 |
+
+| The machines' time in the second runs | Nodes | Kernel and tunnel outside them | Generators | Waiting for disks | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| e0dbde8 | 34% | 24% | 5% | 4% | 4% | 29% |
+| Final | 23% | 19% | 5% | 4% | 5% | 44% |
+
+**Why the last were last.** The median VM lost 1 to 2% of its time, and the worst 56 to 66%. The ten worst sent 37, 81 and 64% of the saves over 150 ms, and a generator calls only the nodes of its own VM. The p99 of all saves,
+duplicates included, was 112, 206 and 95 ms, and without those ten generators 90, 69 and 57. No host was the slowest peer of more than 6% of the requests over 50 ms. With e0dbde8, one was for 21% in the first run.
+
+| One run each | e0dbde8 | Final |
+|---|---|---|
+| A zone is cut off for about the last 28 of 45 s: p99 of new saves in ms; over a round trip's | 794; 18 | 121; 4.9 |
+| 15,000 saves/s for 35 s: failed saves; p99 of new ones; elections | 5.1%; infinite; 1,096 | 79 of 524,713; 11 s; **1,860** |
+| 8,000 new saves/s under one prefix for 25 s: p50; p99 in ms | 484; 4,625 | 16; 705, and 97 to 163 in each 5 s after the first |
+| The design peak on 1,000 nodes, 50 s after 600 had joined: failed saves; p50 and p99 of new ones in ms | 3 of 199,991; 313 and 20,400 | None; 60 and 2,310 |
+| The same: p99 over a round trip's; CPU for a request in ms | 198; 6.9 | 49; 4.0 |
+| Fill with `--split-rows 20000`: files/s; failed batches | 26,000; 88 of 22,233 | 57,000, and 70,000 in the last 20 s of its first minute; none |
+
+The fill logged 23,892 saves with an unknown outcome again, which the clients repeated. Both versions filled about 30% more slowly than on earlier VMs, so we did not look for a cause in the code. e0dbde8 served 7,300 of the 8,000 saves
+under one prefix. Four times that, 29,000 new files a second, would need more than the 400 cores at the measured 11 ms each.
+
+**The quicker verdict costs most where all nodes are short of cores.** At 15,000 saves a second it gave 225 verdicts, and nine in ten elections were handovers. On 1,000 nodes it gave 542 in 40 s, with 1,682 elections, against
+410 elections and a p99 of 1.7 s in the last run, on other VMs. We did not run the slower verdict in those phases, so we do not know whether the handovers help or harm there.
+
+| Final code only | Result |
+|---|---|
+| 30,000 saves/s for 25 s | It answered 69,000 requests a second, 20,000 of them saves, against 82,000 and 14,000 at half that load. A refusal had a p99 of 0.4 to 2.6 s, 1.1% of the saves failed after 30 s of retries, and there were 1,023 elections. |
+| 230 saves/s of `fleet-artifacts`, 30 s | Small new saves: p50 45 ms, p99 567 ms, which is 8.2 round trips'. New files from 32 MiB: p50 1.1 s, p99 5.0 s. |
+| 2,000 agents read one 256 MiB layer at once | Half of the machines had finished after 6.1 s, 90% after 7.8 s, and the last after 12.1 s. |
+| A power cut of all VMs at the peak, which drops unsynced writes. One zone of 16 hosts then stays absent. | The other machines were ready after 3.6 to 7.5 s, with no operator. Their generators read back **all 6,103,573 files** that any `fleet` phase had saved and not deleted, and found all 2,172,858 deleted ones absent. |
+| The same check on 1,000 nodes, for the absent zone's generators and the last phase | 294,111 files were intact, and 241,641 deleted ones absent. |
+| `status` without a fault | Healthy in all samples |
+
+**The next limit is the processor time of a request.** The tail at the peak now comes mostly from clients on starved VMs, which no change in the cluster can help. At 15,000 saves a second the machines are 7% idle, and the kernel
+and the tunnel take three quarters as much as the nodes. Both follow the 11 frames, 1.8 fsyncs and 44 context switches of a request. [The goals](goals-full-size.md) lists what was built against them.

@@ -18,8 +18,8 @@ Unless a row says otherwise, 12 nodes with `rs(6,3)` ran on one quiet 32-core VM
 | Two replicas for under 2 s at the p99 | Minutes | [Met](bounded-backlog.md): 38 to 68 ms | | |
 | A range of 4 KiB moves 130 kB | 960 kB | [Met](hash-once.md): 31 to 122 kB | | |
 | A cold read of 6.3 MB takes 7 seeks | 16 | Met: 6.2 on 24 nodes, with `dense -megabytes 6.3 cost` | | |
-| The last of a pull storm on 400 hosts: 12 s | 34 s | **Missed:** 16.2 s, and 96 of 100 machines within 12 s | [Redirects, and a tree of relays](pull-storm.md) | [Three of the four late machines](pull-storm.md#the-last-machines-on-400-hosts) lost 40 to 57% of their time to other tenants. The last is not explained. |
-| Small-save p99 beside large files: 4 round trips' | 15 | **Missed:** 8.7, before the limit on large transfers | The node's processors: [a short readahead, and two rate limits](small-beside-large.md). Also one fsync less. | The ratio is 8.2 without any large file. |
+| The last of a pull storm on 400 hosts: 12 s | 34 s | **Missed:** [12.1 s](full-size.md#the-final-code-beside-e0dbde8), and 14.2 and 16.2 s on noisier VMs | [Redirects, and a tree of relays](pull-storm.md) | In the run of 16.2 s, [three of the four late machines](pull-storm.md#the-last-machines-on-400-hosts) lost 40 to 57% of their time to other tenants. The last is not explained. |
+| Small-save p99 beside large files: 4 round trips' | 15 | **Missed:** 8.2, and 6.6 in the run before | The node's processors: [a short readahead, and two rate limits](small-beside-large.md). Also one fsync less. | The ratio was 4.3 to 5.6 and 6.3 to 7.0 in those runs without any large file. |
 
 ## In memory
 

@@ -58,6 +58,8 @@ The parts were not measured one by one. **The threshold rests on an estimate,** 
 
 A saturated cluster now has verdicts too. In 25 s of `fleet-fill` on 48 nodes, twelve on each of 4 cores, 17 nodes became slow in each of two runs, and none before. It saved 18.9 and 25.1 batches a second against 17.4 and 20.9, with 70 and 83 elections against 66 and 67.
 
+[On 400 hosts](full-size.md#the-final-code-beside-e0dbde8) it lowered the p99 by a third, relative to a round trip's.
+
 **The price** is elections: a verdict costs two for each leadership. Small content whose offer would go to a slow node takes a lookup instead, which is one more round trip.
 
 ## The lost zone
