@@ -92,7 +92,7 @@ func (s *Session) applyStage(ctx context.Context, order *batchOrder, writes []*W
 	}
 	s.applyWrites(ctx, runnable)
 	for _, write := range runnable {
-		if write.needsRecall() {
+		if write.needsIdempotentResult() {
 			refused = append(refused, write)
 		}
 	}
@@ -118,7 +118,7 @@ func (s *Session) recordCopiedRefs(ctx context.Context, writes []*Write) {
 	misses := batching.Map(writes, func(write *Write) volume.Refusal {
 		return volume.Refusal{Target: write.target, CanUpload: true, Err: core.ErrContentMissing}
 	})
-	for index, outcome := range s.gate.volume.RecallAll(ctx, misses) {
+	for index, outcome := range s.gate.volume.GetIdempotentResults(ctx, misses) {
 		if outcome.Err != nil && (IsTransient(outcome.Err) || errors.Is(outcome.Err, volume.ErrUnrecorded)) {
 			writes[index].Err = outcome.Err
 		}
@@ -129,7 +129,7 @@ func (s *Session) recordRefusals(ctx context.Context, refused []*Write) {
 	if len(refused) == 0 {
 		return
 	}
-	for index, outcome := range s.gate.volume.RecallAll(ctx, batching.Map(refused, (*Write).buildRefusal)) {
+	for index, outcome := range s.gate.volume.GetIdempotentResults(ctx, batching.Map(refused, (*Write).buildRefusal)) {
 		refused[index].SaveOutcome = outcome
 	}
 }

@@ -111,17 +111,17 @@ func (s *Session) Concatenate(ctx context.Context, target volume.Target, parts [
 	return s.gate.volume.Concatenate(ctx, target, parts)
 }
 
-// RecallSave requires the write grant.
-func (s *Session) RecallSave(ctx context.Context, target volume.Target, refusal error) (volume.SaveResult, error) {
+// GetIdempotentResult requires the write grant.
+func (s *Session) GetIdempotentResult(ctx context.Context, target volume.Target, refusal error) (volume.SaveResult, error) {
 	if err := s.Authorize(auth.Write, target.Path); err != nil {
 		return volume.SaveResult{}, err
 	}
-	return s.gate.volume.RecallSave(ctx, target, refusal)
+	return s.gate.volume.GetIdempotentResult(ctx, target, refusal)
 }
 
-// RecallAll requires the write grant for each refusal. The read grant suffices for one without a class, which is not recorded.
-func (s *Session) RecallAll(ctx context.Context, refusals []volume.Refusal) []volume.SaveOutcome {
-	return applyPermitted(ctx, refusals, s.gate.volume.RecallAll, func(refusal *volume.Refusal) error {
+// GetIdempotentResults requires the write grant for each refusal. The read grant suffices for one without a class, which is not recorded.
+func (s *Session) GetIdempotentResults(ctx context.Context, refusals []volume.Refusal) []volume.SaveOutcome {
+	return applyPermitted(ctx, refusals, s.gate.volume.GetIdempotentResults, func(refusal *volume.Refusal) error {
 		if !core.IsClassified(refusal.Err) && s.HasGrant(auth.Read, refusal.Path) {
 			return nil
 		}

@@ -187,5 +187,5 @@ func (s *Session) PublishTree(ctx context.Context, write *Write, root tree.Conte
 	}
 	write.fingerprint = core.Fingerprint(root.Fingerprint)
 	write.SaveResult, write.Err = s.gate.trees.Publish(ctx, request)
-	s.RecallWrite(ctx, write)
+	s.LoadIdempotentResult(ctx, write)
 }

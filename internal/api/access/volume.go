@@ -31,9 +31,9 @@ type Volume interface {
 	Copy(
 		ctx context.Context, source core.Path, chooseTarget func(core.File) (volume.Target, error),
 	) (volume.SaveResult, error)
-	// RecallSave returns the result of an earlier attempt with the idempotency key of target. If there is none, it
+	// GetIdempotentResult returns the result of an earlier attempt with the idempotency key of target. If there is none, it
 	// records refusal as the result of all attempts, and returns it. An error without a class is not recorded.
-	RecallSave(ctx context.Context, target volume.Target, refusal error) (volume.SaveResult, error)
+	GetIdempotentResult(ctx context.Context, target volume.Target, refusal error) (volume.SaveResult, error)
 	// Concatenate saves the bytes of parts, in order, as one file. If the same part contents were
 	// concatenated before, or are being concatenated, it links the result and reads nothing.
 	Concatenate(ctx context.Context, target volume.Target, parts []core.File) (volume.SaveResult, error)
@@ -64,7 +64,7 @@ type Batches interface {
 	LinkAll(ctx context.Context, requests []volume.LinkRequest) []volume.SaveOutcome
 	PutAll(ctx context.Context, requests []volume.BufferedPut) []volume.SaveOutcome
 	CopyAll(ctx context.Context, requests []volume.CopyRequest) []volume.SaveOutcome
-	RecallAll(ctx context.Context, refusals []volume.Refusal) []volume.SaveOutcome
+	GetIdempotentResults(ctx context.Context, refusals []volume.Refusal) []volume.SaveOutcome
 	DeleteAll(ctx context.Context, requests []volume.DeleteRequest) []error
 	StatAll(ctx context.Context, paths []core.Path) []volume.StatOutcome
 	// KeepAll reports which paths exist, and keeps those from retention for the time that their rule states.

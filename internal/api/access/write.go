@@ -183,24 +183,24 @@ func (s *Session) ApplyWrite(ctx context.Context, write *Write, upload *volume.P
 	default:
 		write.SaveResult, write.Err = files.Link(ctx, write.buildLink())
 	}
-	s.RecallWrite(ctx, write)
+	s.LoadIdempotentResult(ctx, write)
 }
 
-// RecallWrite takes a write that has ended. If its failure is a final answer that an earlier attempt may contradict, it
+// LoadIdempotentResult takes a write that has ended. If its failure is a final answer that an earlier attempt may contradict, it
 // replaces the outcome by the result of that attempt, or else records the failure for all attempts.
-func (s *Session) RecallWrite(ctx context.Context, write *Write) {
-	if write.refusal == nil && write.needsRecall() {
-		write.SaveOutcome = s.gate.volume.RecallAll(ctx, []volume.Refusal{write.buildRefusal()})[0]
+func (s *Session) LoadIdempotentResult(ctx context.Context, write *Write) {
+	if write.refusal == nil && write.needsIdempotentResult() {
+		write.SaveOutcome = s.gate.volume.GetIdempotentResults(ctx, []volume.Refusal{write.buildRefusal()})[0]
 	}
 	s.hideDeduplication(write)
 }
 
-func (w *Write) needsRecall() bool {
+func (w *Write) needsIdempotentResult() bool {
 	if w.kind == wire.Copy {
-		return CopyNeedsRecall(w.Err)
+		return CopyNeedsIdempotentResult(w.Err)
 	}
 	isRefusedByIndex := w.isByHash() && (errors.Is(w.Err, core.ErrContentMissing) || errors.Is(w.Err, core.ErrSizeMismatch))
-	return isRefusedByIndex || w.kind != wire.Delete && UploadNeedsRecall(w.Err)
+	return isRefusedByIndex || w.kind != wire.Delete && UploadNeedsIdempotentResult(w.Err)
 }
 
 func (w *Write) buildRefusal() volume.Refusal {

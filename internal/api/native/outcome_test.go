@@ -26,7 +26,7 @@ type interceptedVolume struct {
 	access.Volume
 	// afterCopy runs once, after the copies of the next batch.
 	afterCopy atomic.Pointer[func(context.Context)]
-	// refusal fails the next Link, Put, DeleteAll or RecallAll.
+	// refusal fails the next Link, Put, DeleteAll or GetIdempotentResults.
 	refusal atomic.Pointer[error]
 }
 
@@ -58,11 +58,11 @@ func (v *interceptedVolume) DeleteAll(ctx context.Context, requests []volume.Del
 	return v.Volume.DeleteAll(ctx, requests)
 }
 
-func (v *interceptedVolume) RecallAll(ctx context.Context, refusals []volume.Refusal) []volume.SaveOutcome {
+func (v *interceptedVolume) GetIdempotentResults(ctx context.Context, refusals []volume.Refusal) []volume.SaveOutcome {
 	if refusal := v.refusal.Swap(nil); refusal != nil {
 		return slices.Repeat([]volume.SaveOutcome{{Err: *refusal}}, len(refusals))
 	}
-	return v.Volume.RecallAll(ctx, refusals)
+	return v.Volume.GetIdempotentResults(ctx, refusals)
 }
 
 func formatMove(source, target string) string {

@@ -83,7 +83,7 @@ func (h handler) saveTar(ctx context.Context, write *access.Write, request *writ
 	lease, err := h.session.OpenTreeSave(ctx, request.Path, base, core.UnknownSize)
 	if err != nil {
 		write.Err = err
-		h.session.RecallWrite(ctx, write)
+		h.session.LoadIdempotentResult(ctx, write)
 		return
 	}
 	ctx = routing.WithWindowWait(ctx)
@@ -91,7 +91,7 @@ func (h handler) saveTar(ctx context.Context, write *access.Write, request *writ
 	if write.Err = err; err == nil {
 		h.session.PublishTree(ctx, write, root, lease.GetID(), "")
 	} else {
-		h.session.RecallWrite(ctx, write)
+		h.session.LoadIdempotentResult(ctx, write)
 	}
 	if write.Err != nil || err != nil {
 		closeLease(ctx, lease)

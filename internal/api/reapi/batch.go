@@ -101,8 +101,8 @@ func (c *call) saveItems(ctx context.Context, opened instance, items []*remote.B
 			indexes = append(indexes, index)
 		}
 	}
-	for rank, outcome := range c.session.PutAll(ctx, puts) {
-		errs[indexes[rank]] = outcome.Err
+	for resultIndex, outcome := range c.session.PutAll(ctx, puts) {
+		errs[indexes[resultIndex]] = outcome.Err
 	}
 	return errs
 }
@@ -150,8 +150,8 @@ func (c *call) readBlobs(ctx context.Context, request *remote.BatchReadBlobsRequ
 		return nil, err
 	}
 	acceptsZstd := slices.Contains(request.GetAcceptableCompressors(), remote.Compressor_ZSTD)
-	for rank, loaded := range c.loadBlobs(ctx, opened, blobs, acceptsZstd) {
-		result := results[indexes[rank]]
+	for resultIndex, loaded := range c.loadBlobs(ctx, opened, blobs, acceptsZstd) {
+		result := results[indexes[resultIndex]]
 		if result.Data, result.Status = loaded.data, c.describeOutcome(loaded.err); loaded.isZstd {
 			result.Compressor = remote.Compressor_ZSTD
 		}

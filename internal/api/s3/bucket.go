@@ -92,7 +92,7 @@ func (c *call) deleteBucket() error {
 func (c *call) deleteMarker(path core.Path, isRefused bool) error {
 	deletion := volume.DeleteRequest{Path: path, Idempotency: c.getIdempotency(path, 0)}
 	if isRefused {
-		return c.recallDeletion(deletion, core.ErrPrecondition)
+		return c.getIdempotentDeletionResult(deletion, core.ErrPrecondition)
 	}
 	deletion.Precondition = core.Precondition{Match: []core.Fingerprint{core.EmptyFingerprint}, ReportsAbsence: true}
 	return c.session.Delete(c.ctx, deletion)

@@ -63,7 +63,7 @@ type decision struct {
 
 // decideCommit records refusal as the result of committed, unless that has one, and returns the result.
 func decideCommit(ctx context.Context, files access.Volume, committed upload, refusal error) (decision, error) {
-	result, err := files.RecallSave(ctx, committed.buildObjectTarget(), refusal)
+	result, err := files.GetIdempotentResult(ctx, committed.buildObjectTarget(), refusal)
 	if err != nil && (access.IsTransient(err) || !core.IsClassified(err)) {
 		return decision{}, err
 	}

@@ -133,7 +133,7 @@ func (c *completion) commitUpload(open upload) (current upload, err error) {
 	if err != nil || current.Ref != open.Ref {
 		return current, err
 	}
-	if !access.UploadNeedsRecall(concatenationErr) && !isPartListError(concatenationErr) {
+	if !access.UploadNeedsIdempotentResult(concatenationErr) && !isPartListError(concatenationErr) {
 		return upload{}, concatenationErr
 	}
 	switch _, err := c.recordRefusal(commit, concatenationErr); {
@@ -178,7 +178,7 @@ func (c *completion) publishObject(committed upload) (upload, error) {
 		return target, nil
 	})
 	decided := decision{SaveResult: linked}
-	if access.CopyNeedsRecall(err) {
+	if access.CopyNeedsIdempotentResult(err) {
 		decided, err = c.recordRefusal(committed, err)
 	}
 	if err != nil && decided.refusal == nil {

@@ -91,8 +91,8 @@ func (c *call) copyObject(requested volume.Target) error {
 		}
 		return target, c.checkCopyConditions(file)
 	})
-	if access.CopyNeedsRecall(err) {
-		result, err = c.session.RecallSave(c.ctx, requested, err)
+	if access.CopyNeedsIdempotentResult(err) {
+		result, err = c.session.GetIdempotentResult(c.ctx, requested, err)
 	}
 	if err != nil {
 		return err

@@ -68,9 +68,9 @@ func (c *call) applyDeletions(deletions []*objectDeletion) {
 	}
 }
 
-// recallDeletion returns nil if an earlier attempt of request has applied. Otherwise it returns refusal, and
+// getIdempotentDeletionResult returns nil if an earlier attempt of request has applied. Otherwise it returns refusal, and
 // records core.ErrPrecondition for the other attempts.
-func (c *call) recallDeletion(request volume.DeleteRequest, refusal error) error {
+func (c *call) getIdempotentDeletionResult(request volume.DeleteRequest, refusal error) error {
 	if request.Idempotency.Key == "" {
 		return refusal
 	}

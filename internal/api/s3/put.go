@@ -63,8 +63,8 @@ func (c *call) saveBody(target volume.Target, sourcePrefix core.Path) (core.File
 	if wasRead := body.err != nil; err == nil && wasRead && request.MaySkipBody && !body.fingerprint.IsZero() {
 		c.checksums.addVerified(body)
 	}
-	if access.UploadNeedsRecall(err) {
-		result, err = c.session.RecallSave(c.ctx, target, err)
+	if access.UploadNeedsIdempotentResult(err) {
+		result, err = c.session.GetIdempotentResult(c.ctx, target, err)
 	}
 	if errors.Is(err, core.ErrHashMismatch) && c.request.Header.Get(sha256Algorithm.metadataKey) != "" {
 		err = badDigest.errorf("%v", err)

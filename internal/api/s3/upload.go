@@ -258,8 +258,8 @@ func (c *call) uploadPart() error {
 		target.Idempotency = c.getIdempotency(target.Path, core.UnknownSize)
 		return c.writeSlowResult("CopyPartResult", func() (any, error) {
 			result, err := c.copyPart(target, open.getAlgorithm())
-			if access.CopyNeedsRecall(err) {
-				result, err = c.session.RecallSave(c.ctx, target, err)
+			if access.CopyNeedsIdempotentResult(err) {
+				result, err = c.session.GetIdempotentResult(c.ctx, target, err)
 			}
 			if err != nil {
 				return nil, err
@@ -301,7 +301,7 @@ func (c *call) abortUpload() error {
 		deletion := volume.DeleteRequest{Path: path, Idempotency: c.getIdempotency(path, 0)}
 		switch {
 		case errors.Is(err, errNoSuchUpload), err == nil && current.isCompleted():
-			err = c.recallDeletion(deletion, errNoSuchUpload)
+			err = c.getIdempotentDeletionResult(deletion, errNoSuchUpload)
 			if current.isCompleted() {
 				c.deleteUploadData(current)
 			}
@@ -314,7 +314,7 @@ func (c *call) abortUpload() error {
 		switch {
 		case errors.Is(err, core.ErrConflict):
 			continue // Another request changed the state.
-		case errors.Is(err, core.ErrPrecondition): // the result of another attempt's recallDeletion
+		case errors.Is(err, core.ErrPrecondition): // the result of another attempt's getIdempotentDeletionResult
 			return errNoSuchUpload
 		case err == nil:
 			c.writer.WriteHeader(http.StatusNoContent)

@@ -141,7 +141,7 @@ func (c *call) selectUnfinished(markers []core.File) []core.File {
 			queries = append(queries, volume.Refusal{Target: current.buildObjectTarget(), Err: errUndecided})
 		}
 	}
-	outcomes, unfinished := c.session.RecallAll(c.ctx, queries), markers[:0]
+	outcomes, unfinished := c.session.GetIdempotentResults(c.ctx, queries), markers[:0]
 	for _, marker := range markers {
 		isLinked := upload{marker}.isCompleted()
 		if (upload{marker}).isCommitted() {

@@ -71,8 +71,8 @@ func (s *Service) lookUpStaleEntries(ctx context.Context, infos []blob.Info) []*
 		}
 	}
 	fingerprints := batching.Map(remaining, func(position int) core.Fingerprint { return infos[position].Key.Fingerprint })
-	for rank, entry := range s.index.LookupAllStale(ctx, fingerprints) {
-		entries[remaining[rank]] = entry
+	for resultIndex, entry := range s.index.LookupAllStale(ctx, fingerprints) {
+		entries[remaining[resultIndex]] = entry
 	}
 	return entries
 }

@@ -57,12 +57,12 @@ func deliverToIndex[Item interface{ GetKey() shard.Key }](
 	sendCtx, cancel := context.WithTimeout(ctx, routing.GetMaxDelay(ctx)+deliveryTimeout)
 	defer cancel()
 	isDone := make([]bool, len(items))
-	for rank, isSent := range send(sendCtx, selected) {
-		isDone[positions[rank]] = isSent
+	for resultIndex, isSent := range send(sendCtx, selected) {
+		isDone[positions[resultIndex]] = isSent
 		if isSent {
 			continue
 		}
-		failed := findShard(selected[rank])
+		failed := findShard(selected[resultIndex])
 		s.failingShards.recordFailure(ctx, failed.ID, func() bool {
 			_, err := fsm.Describe(ctx, s.config.Router, shard.Index, failed.Start)
 			return err == nil
@@ -129,22 +129,22 @@ func (s *Service) findNeededDeletions(ctx context.Context, rows []fsm.Record[cor
 	defer cancel()
 	var probed []core.Content
 	var probedPositions []int
-	for rank, entry := range s.index.LookupAll(lookupCtx, fingerprints) {
+	for resultIndex, entry := range s.index.LookupAll(lookupCtx, fingerprints) {
 		if entry != nil && entry.RefCount == 0 {
 			continue
 		}
-		if mayBeNeeded[positions[rank]] = true; entry == nil {
+		if mayBeNeeded[positions[resultIndex]] = true; entry == nil {
 			continue
 		}
 		// The prediction spares the other rows the timeout of a probe to dead nodes.
-		stored := entry.ToContent(fingerprints[rank])
+		stored := entry.ToContent(fingerprints[resultIndex])
 		if redundancy.PredictProbe(s.config.Members, stored).CombinePresence() == core.Present {
-			probed, probedPositions = append(probed, stored), append(probedPositions, positions[rank])
+			probed, probedPositions = append(probed, stored), append(probedPositions, positions[resultIndex])
 		}
 	}
 	isReadable := s.probeReadability(ctx, probed)
-	for rank, position := range probedPositions {
-		mayBeNeeded[position] = !isReadable[probed[rank].Fingerprint]
+	for itemIndex, position := range probedPositions {
+		mayBeNeeded[position] = !isReadable[probed[itemIndex].Fingerprint]
 	}
 	return mayBeNeeded
 }

@@ -277,14 +277,14 @@ func TestRecordedRefusalsLeaveTheReserveToDeletes(t *testing.T) {
 			for index := range refusals {
 				refusals[index] = volume.Refusal{Target: buildTarget(fmt.Sprint(batchIndex, index)), Err: core.ErrNoSpace}
 			}
-			files.RecallAll(t.Context(), refusals)
+			files.GetIdempotentResults(t.Context(), refusals)
 		}
 		for key, expected := range map[string]error{"saved": nil, "0 0": core.ErrNoSpace, "new": core.ErrNoSpace} {
-			_, err = files.RecallSave(t.Context(), buildTarget(key), core.ErrNoSpace)
+			_, err = files.GetIdempotentResult(t.Context(), buildTarget(key), core.ErrNoSpace)
 			require.ErrorIs(t, err, expected, key)
 			repeat := buildTarget(key)
 			repeat.Idempotency.Attempt = volume.RepeatedAttempt
-			if _, err = files.RecallSave(t.Context(), repeat, core.ErrNoSpace); key == "new" {
+			if _, err = files.GetIdempotentResult(t.Context(), repeat, core.ErrNoSpace); key == "new" {
 				expected = core.ErrUnavailable // An earlier attempt may still apply.
 			}
 			require.ErrorIs(t, err, expected, key)

@@ -32,8 +32,8 @@ func (s *Service) DeliverTreeAcquisitions(ctx context.Context, rows []fsm.Record
 		}
 	}
 	isDone := make([]bool, len(rows))
-	for rank, isAcquired := range deliverToIndex(ctx, s, roots, s.index.AcquireTreeRefs) {
-		isDone[positions[rank]] = isAcquired
+	for resultIndex, isAcquired := range deliverToIndex(ctx, s, roots, s.index.AcquireTreeRefs) {
+		isDone[positions[resultIndex]] = isAcquired
 	}
 	return isDone
 }
@@ -54,8 +54,8 @@ func (s *Service) acquireChildRefs(ctx context.Context, rows []fsm.Record[namesp
 	namespace.NewClient(s.config.Router).ReadLists(readCtx, lists)
 	var children []index.TreeAcquisition
 	var childPositions []int
-	for rank, position := range listPositions {
-		list := &lists[rank]
+	for itemIndex, position := range listPositions {
+		list := &lists[itemIndex]
 		// The drop of a surplus list can overtake the acknowledgement of an earlier delivery.
 		isDone[position] = list.Err == nil || errors.Is(list.Err, core.ErrNotFound)
 		for _, own := range list.Response.Own {

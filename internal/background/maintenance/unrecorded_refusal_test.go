@@ -23,7 +23,7 @@ func TestRefusalBeyondTheBudgetStaysRefused(t *testing.T) {
 			return volume.Target{Path: core.Path(key), Idempotency: volume.Idempotency{Key: key, Expires: expires}}
 		}
 		requireRefusal := func(key, expectedCode string) {
-			_, err := files.RecallSave(t.Context(), buildTarget(key), core.ErrNoSpace)
+			_, err := files.GetIdempotentResult(t.Context(), buildTarget(key), core.ErrNoSpace)
 			require.ErrorIs(t, err, core.ErrNoSpace)
 			require.Equal(t, api.ErrorClass{Status: 507, Code: expectedCode}, api.ClassifyError(err), key)
 		}
@@ -34,7 +34,7 @@ func TestRefusalBeyondTheBudgetStaysRefused(t *testing.T) {
 			for index := range refusals {
 				refusals[index] = volume.Refusal{Target: buildTarget(fmt.Sprint(batchIndex, index)), Err: core.ErrNoSpace}
 			}
-			files.RecallAll(t.Context(), refusals)
+			files.GetIdempotentResults(t.Context(), refusals)
 		}
 		requireRefusal("early", "no_space")
 		requireRefusal("late", "no_space_unrecorded")

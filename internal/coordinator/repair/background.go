@@ -78,12 +78,12 @@ func (p *pass) runJob(ctx context.Context, job batch, firstPosition int) {
 	}
 	isDone := p.replaceSmallReplicas(ctx, job.candidates)
 	hasSlot := true
-	for rank, current := range job.candidates {
-		if isDone[rank] {
-			p.recordSuccess(firstPosition + rank)
+	for itemIndex, current := range job.candidates {
+		if isDone[itemIndex] {
+			p.recordSuccess(firstPosition + itemIndex)
 		} else if hasSlot || p.backgroundSlots.acquireSlot(ctx, current.tolerance) {
 			hasSlot = false
-			p.running.Go(func() { p.repairCandidate(ctx, current, job.sourceSeed, firstPosition+rank) })
+			p.running.Go(func() { p.repairCandidate(ctx, current, job.sourceSeed, firstPosition+itemIndex) })
 		}
 	}
 	if hasSlot {

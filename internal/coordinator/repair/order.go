@@ -180,7 +180,7 @@ func (r *Repairer) prefetchBatch(ctx context.Context, upcoming batch) {
 	// The first content stands for all. If its disk has returned, nothing is loaded.
 	var damaged []core.NodeID
 	if upcoming.isRequested && len(contents) > 0 {
-		damaged = core.ListNodes(r.verifyBlobs(ctx, contents[0], false).SelectLocations(core.Missing))
+		damaged = core.ListNodes(r.probeBlobs(ctx, contents[0], false).SelectLocations(core.Missing))
 	}
 	departing := r.listDepartures()
 	r.config.Content.PrefetchSources(ctx, contents, slices.Concat(departing.lost, departing.draining), damaged, upcoming.sourceSeed)

@@ -29,9 +29,9 @@ func probeHosts(
 	return redundancy.ProbeResult{Content: stored, Presence: service.Probe(ctx, stored, requiredHostCount)}
 }
 
-// verifyBlobs probes all blobs of stored, unless a save waits. A node that is alive gets the whole
+// probeBlobs probes all blobs of stored, unless a save waits. A node that is alive gets the whole
 // ProbeTimeout to answer. The repair would otherwise keep replacing the blobs of slow hosts.
-func (r *Repairer) verifyBlobs(ctx context.Context, stored core.Content, isUrgent bool) redundancy.ProbeResult {
+func (r *Repairer) probeBlobs(ctx context.Context, stored core.Content, isUrgent bool) redundancy.ProbeResult {
 	if isUrgent {
 		return ProbeDurability(ctx, r.config.Content, stored)
 	}

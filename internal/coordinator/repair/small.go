@@ -58,10 +58,10 @@ func (r *Repairer) replaceSmallReplicas(ctx context.Context, candidates []candid
 	r.copyReplacements(ctx, replacements)
 	replacements = slices.DeleteFunc(replacements, func(current *replacement) bool { return current.epoch == math.MaxUint64 })
 	changes := r.verifyReplacements(ctx, replacements)
-	for rank, err := range r.index.RelistAll(ctx, changes) {
-		if err == nil && changes[rank].IsFinal {
+	for resultIndex, err := range r.index.RelistAll(ctx, changes) {
+		if err == nil && changes[resultIndex].IsFinal {
 			coverage.Mark("small replicas were replaced in a batch")
-			isDone[replacements[rank].position] = true
+			isDone[replacements[resultIndex].position] = true
 		}
 	}
 	return isDone
@@ -91,15 +91,15 @@ func planReplacement(
 func (r *Repairer) copyReplacements(ctx context.Context, replacements []*replacement) {
 	for len(replacements) > 0 {
 		copies := make([]*content.SmallCopy, len(replacements))
-		for rank, current := range replacements {
-			copies[rank] = &content.SmallCopy{
+		for itemIndex, current := range replacements {
+			copies[itemIndex] = &content.SmallCopy{
 				Content: current.stored, Keep: current.kept, Excluded: core.ListNodes(current.stored.Replicas),
 			}
 		}
 		r.config.Content.ReplicateSmall(ctx, copies)
 		var incomplete []*replacement
-		for rank, current := range replacements {
-			if copied := copies[rank]; copied.Added.Node != 0 {
+		for itemIndex, current := range replacements {
+			if copied := copies[itemIndex]; copied.Added.Node != 0 {
 				r.Progress.CopiedBytes.Add(current.stored.Size)
 				current.kept, current.epoch = append(current.kept, copied.Added), min(current.epoch, copied.Epoch)
 				if len(current.kept) < current.target.CountBlobs() {
@@ -115,9 +115,9 @@ func (r *Repairer) copyReplacements(ctx context.Context, replacements []*replace
 // a complete scheme without them (safety rule 9), and otherwise only adds the new ones.
 func (r *Repairer) verifyReplacements(ctx context.Context, replacements []*replacement) []index.Relisting {
 	contents := make([]core.Content, len(replacements))
-	for rank, current := range replacements {
-		contents[rank] = current.stored
-		contents[rank].Replicas = current.kept
+	for itemIndex, current := range replacements {
+		contents[itemIndex] = current.stored
+		contents[itemIndex].Replicas = current.kept
 	}
 	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()

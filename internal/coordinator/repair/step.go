@@ -93,7 +93,7 @@ type step struct {
 }
 
 func (s *step) runStep(ctx context.Context) (isDone bool, _ error) {
-	probed := s.verifyBlobs(ctx, s.stored, s.isUrgent)
+	probed := s.probeBlobs(ctx, s.stored, s.isUrgent)
 	s.probed = probed
 	topology := s.GetTopology()
 	isDurable := probed.IsDurable(topology)
@@ -229,7 +229,7 @@ func (s *step) addReplica(ctx context.Context, plan redundancy.Plan) (isDone boo
 		return s.relistContent(ctx, extended, plan, epoch)
 	}
 	// The copy may have taken long, or found a source damaged, so verify again.
-	probed := s.verifyBlobs(ctx, extended, false)
+	probed := s.probeBlobs(ctx, extended, false)
 	return s.relistExtended(ctx, extended, s.GetTopology().PlanStep(probed, s.target, s.evacuated), epoch)
 }
 
@@ -245,7 +245,7 @@ func (s *step) addFragments(ctx context.Context, plan redundancy.Plan) (isDone b
 		s.measuredSize = min(encoding.StoredSize, cmp.Or(s.entry.StoredSize, s.entry.Size))
 	}
 	added := core.SubtractLocations(encoding.Fragments, plan.Keep)
-	probed := s.verifyBlobs(ctx, extended, false)
+	probed := s.probeBlobs(ctx, extended, false)
 	topology := s.GetTopology()
 	if !topology.CanReplaceFragments(plan, added, probed) {
 		return false, fmt.Errorf("%w: distinct hosts did not confirm %d new fragments", core.ErrUnavailable, len(added))

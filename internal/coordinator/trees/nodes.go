@@ -81,8 +81,8 @@ func (c *nodeCache) loadEach(ctx context.Context, summaries []tree.Summary) ([]*
 	if len(members) == 0 {
 		return nodes, errs
 	}
-	for rank, outcome := range c.volume.ReadMembers(ctx, members, false) {
-		position := positions[rank]
+	for resultIndex, outcome := range c.volume.ReadMembers(ctx, members, false) {
+		position := positions[resultIndex]
 		if nodes[position], errs[position] = decodeNode(&outcome); errs[position] == nil {
 			c.addNode(nodes[position])
 		}

@@ -59,7 +59,7 @@ func (c *Coordinator) Publish(ctx context.Context, request PublishRequest) (volu
 		result, err = lease.publishRoot(ctx, target, request.Root)
 	}
 	if errors.Is(err, ErrLeaseEnded) { // An earlier attempt may have closed it.
-		return c.config.Volume.RecallTree(ctx, target, core.Fingerprint(request.Root.Fingerprint), err)
+		return c.config.Volume.GetIdempotentTreeResult(ctx, target, core.Fingerprint(request.Root.Fingerprint), err)
 	}
 	if err == nil {
 		closeCtx, cancel := context.WithTimeout(ctx, closeTimeout)

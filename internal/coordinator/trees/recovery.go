@@ -64,9 +64,9 @@ func (c *Coordinator) loadByFingerprints(ctx context.Context, fingerprints []cor
 	}
 	nodes := make([]*tree.Node, len(fingerprints))
 	loaded, errs := c.nodes.loadEach(ctx, summaries)
-	for rank, err := range errs {
-		if nodes[positions[rank]] = loaded[rank]; err != nil && !isLost(err) {
-			return nil, fmt.Errorf("read node %s of a tree: %w", summaries[rank].Fingerprint, err)
+	for itemIndex, err := range errs {
+		if nodes[positions[itemIndex]] = loaded[itemIndex]; err != nil && !isLost(err) {
+			return nil, fmt.Errorf("read node %s of a tree: %w", summaries[itemIndex].Fingerprint, err)
 		}
 	}
 	return nodes, nil

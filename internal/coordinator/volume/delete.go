@@ -61,8 +61,8 @@ func (v *Volume) sendUnlinks(ctx context.Context, calls []*pathCall[unlink]) {
 		header.Caller = call.ctx
 		return namespace.UnlinkCall{Header: header, Request: call.state.Precondition}
 	})
-	for rank, err := range v.namespace.UnlinkAll(ctx, commands) {
-		call := calls[rank]
+	for resultIndex, err := range v.namespace.UnlinkAll(ctx, commands) {
+		call := calls[resultIndex]
 		*call.state.err = err
 		v.chargeFailedUnlink(call.state.DeleteRequest, err)
 		v.logDelete(call.ctx, call.state.DeleteRequest, err)

@@ -36,8 +36,8 @@ func (v *Volume) findEntries(ctx context.Context, fingerprints []core.Fingerprin
 		}
 	})
 	missedFingerprints := batching.Map(missed, func(position int) core.Fingerprint { return fingerprints[position] })
-	for rank, current := range v.refreshEntries(ctx, missedFingerprints) {
-		answers[missed[rank]] = current
+	for resultIndex, current := range v.refreshEntries(ctx, missedFingerprints) {
+		answers[missed[resultIndex]] = current
 	}
 	return answers
 }

@@ -76,8 +76,8 @@ func (v *Volume) useContents(ctx context.Context, paths []core.Path, use func([]
 		}
 		var resolved []*contentUse
 		pendingPaths := batching.Map(pending, func(current *contentUse) core.Path { return paths[current.position] })
-		for rank, outcome := range v.statPaths(ctx, pendingPaths, copyMemoryFactor) {
-			current := pending[rank]
+		for resultIndex, outcome := range v.statPaths(ctx, pendingPaths, copyMemoryFactor) {
+			current := pending[resultIndex]
 			if errs[current.position] = outcome.Err; errs[current.position] == nil {
 				current.file, current.err = outcome.File, nil
 				resolved = append(resolved, current)

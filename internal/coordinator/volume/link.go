@@ -33,8 +33,8 @@ func (v *Volume) LinkAll(ctx context.Context, requests []LinkRequest) []SaveOutc
 	if len(following) > 0 {
 		v.runSaves(ctx, following...)
 	}
-	for rank, s := range saves {
-		outcomes[positions[rank]] = s.getOutcome()
+	for itemIndex, s := range saves {
+		outcomes[positions[itemIndex]] = s.getOutcome()
 	}
 	decodeEarlierAttributes(ctx, outcomes)
 	batching.ProcessAll(treePositions, maxConcurrentTreeLinks, func(position int) {
@@ -98,8 +98,8 @@ func (v *Volume) CopyAll(ctx context.Context, requests []CopyRequest) []SaveOutc
 			}
 			links, linkedUses = append(links, NewRelink(target, use.file)), append(linkedUses, use)
 		}
-		for rank, outcome := range v.LinkAll(ctx, links) {
-			use := linkedUses[rank]
+		for resultIndex, outcome := range v.LinkAll(ctx, links) {
+			use := linkedUses[resultIndex]
 			outcomes[use.position].SaveResult = outcome.SaveResult
 			if !errors.Is(outcome.Err, errKeyReused) { // or else an earlier attempt copied the source before it changed
 				use.err = outcome.Err

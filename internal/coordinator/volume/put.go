@@ -157,7 +157,7 @@ func (v *Volume) runStagedSaves(ctx context.Context, saves ...*save) {
 	var abandoned []index.Claim
 	for _, s := range saves {
 		wasToSeal := s.runCounts[stepSeal]+s.runCounts[stepAwaitSeal] > 0 || s.afterQuota == stepSeal ||
-			s.awaitedTurn != nil
+			s.awaitedLock != nil
 		if s.err != nil && s.claim.Claimant != "" && wasToSeal && s.runCounts[stepCommit] == 0 {
 			abandoned = append(abandoned, s.claim)
 		}

@@ -26,8 +26,8 @@ func (v *Volume) PutAll(ctx context.Context, requests []BufferedPut) []SaveOutco
 		}
 	}
 	v.runStagedSaves(ctx, saves...)
-	for rank, s := range saves {
-		outcomes[smallPositions[rank]] = s.getOutcome()
+	for itemIndex, s := range saves {
+		outcomes[smallPositions[itemIndex]] = s.getOutcome()
 	}
 	batching.ProcessAll(largePositions, maxConcurrentPuts, func(position int) {
 		request, outcome := &requests[position], &outcomes[position]

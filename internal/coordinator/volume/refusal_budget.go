@@ -108,8 +108,8 @@ func (v *Volume) screenUnlinks(ctx context.Context, calls []*pathCall[unlink]) (
 			checks = append(checks, namespace.UnlinkCall{Header: fsm.Header{Key: key}, Request: call.state.Precondition})
 		}
 	}
-	for rank, err := range v.namespace.CheckUnlinks(ctx, checks) {
-		call := screened[rank]
+	for resultIndex, err := range v.namespace.CheckUnlinks(ctx, checks) {
+		call := screened[resultIndex]
 		switch *call.state.err = err; {
 		case err == nil:
 			remaining = append(remaining, call)
@@ -119,8 +119,8 @@ func (v *Volume) screenUnlinks(ctx context.Context, calls []*pathCall[unlink]) (
 			queried, queries = append(queried, call), append(queries, namespace.UnlinkCall{Header: header})
 		}
 	}
-	for rank, recorded := range v.namespace.UnlinkAll(ctx, queries) {
-		switch state := queried[rank].state; {
+	for resultIndex, recorded := range v.namespace.UnlinkAll(ctx, queries) {
+		switch state := queried[resultIndex].state; {
 		case !errors.Is(recorded, core.ErrFenced):
 			*state.err = recorded
 		case state.Idempotency.Attempt != FirstAttempt && !errors.Is(*state.err, core.ErrConflict):

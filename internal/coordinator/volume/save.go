@@ -119,9 +119,9 @@ type save struct {
 	// reservation, if not nil, holds the save's share of the quotas. afterQuota is the step that waits for it.
 	reservation *quota.Reservation
 	afterQuota  step
-	// ownTurns are held until the commit ends. awaitedTurn belongs to stepAwaitSeal.
-	ownTurns    [turnKindCount]*turn
-	awaitedTurn *turn
+	// ownLocks are held until the commit ends. awaitedLock belongs to stepAwaitSeal.
+	ownLocks    [contentLockKindCount]*contentLock
+	awaitedLock *contentLock
 
 	// offerNodes belongs to stepOffer.
 	offerNodes []core.NodeID
@@ -192,7 +192,7 @@ func (s *save) enterStep(next step) {
 	if (next == stepSeal || next == stepLink) && !s.isMember && !s.tryReserve() {
 		next, s.afterQuota = stepAwaitQuota, next
 	}
-	if next = s.applyTurns(next); next < stepCount {
+	if next = s.applyLocks(next); next < stepCount {
 		if s.runCounts[next]++; s.runCounts[next] > maxAttempts {
 			next = s.fail(s.newExhaustionError())
 		}

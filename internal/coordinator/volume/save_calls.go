@@ -55,7 +55,7 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 		}
 		for position, result := range v.index.CommitAll(ctx, batching.Map(saves, (*save).buildAcquisition)) {
 			saves[position].commit = result
-			saves[position].endTurns(result.Outcome == index.Listed, refuseUnknown(result.Err))
+			saves[position].releaseLocks(result.Outcome == index.Listed, refuseUnknown(result.Err))
 		}
 		v.startExtraListings(saves)
 		v.joinCalls(ctx, performed.step, saves)
@@ -135,7 +135,7 @@ func (s *save) performWait(ctx context.Context) step {
 	case stepAwaitClaim:
 		return s.acceptLookup(s.index.AwaitClaim(ctx, s.claim, s.claimAnswer))
 	case stepAwaitSeal:
-		return s.awaitTurn(ctx)
+		return s.awaitLock(ctx)
 	case stepAwaitQuota:
 		tracing.GetTrace(ctx).SetReadCheck(s.job.trace.MayRead) // The lane has one job.
 		reservation, err := s.config.Quotas.Reserve(ctx, s.target.buildCharge(s.size))

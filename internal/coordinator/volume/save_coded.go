@@ -23,7 +23,7 @@ func (s *save) acceptAnySeal(sealed content.Sealed) step {
 }
 
 func (s *save) acceptEncodingCommit(commit index.CommitResult) step {
-	s.endTurns(commit.Outcome == index.Listed || commit.Outcome == index.Refused, refuseUnknown(commit.Err))
+	s.releaseLocks(commit.Outcome == index.Listed || commit.Outcome == index.Refused, refuseUnknown(commit.Err))
 	switch commit.Outcome {
 	case index.Listed:
 		coverage.Mark("save listed its fragments")

@@ -9,7 +9,7 @@ import (
 // acquisition, and a reader that finds it queued sends the Commit itself. See journal/site-locality.md.
 
 // detachCommits returns saves of their own for the Commits that the requests of saves need not wait for. They take over the
-// turns and the third replicas.
+// locks and the third replicas.
 func (v *Volume) detachCommits(saves []*save) (detached []*save) {
 	if !v.config.Router.Endpoint().Silence().HasDistantSites() {
 		return nil
@@ -25,9 +25,9 @@ func (v *Volume) detachCommits(saves []*save) (detached []*save) {
 		v.unlistedCount.Add(1)
 		detached = append(detached, &save{
 			Volume: v, job: background, next: stepCommit, isOnlyCommit: true,
-			claim: s.claim, size: s.size, entry: s.entry, link: s.link, extra: s.extra, ownTurns: s.ownTurns,
+			claim: s.claim, size: s.size, entry: s.entry, link: s.link, extra: s.extra, ownLocks: s.ownLocks,
 		})
-		s.next, s.isCommitDetached, s.hedgesCommit, s.extra, s.ownTurns = stepLink, true, false, nil, [turnKindCount]*turn{}
+		s.next, s.isCommitDetached, s.hedgesCommit, s.extra, s.ownLocks = stepLink, true, false, nil, [contentLockKindCount]*contentLock{}
 	}
 	return detached
 }

@@ -28,7 +28,7 @@ func (v *Volume) commitHedged(ctx context.Context, s *save) {
 				isNoticed = true
 				v.unlistedCount.Add(1)
 			}
-			s.endTurns(result.Outcome == index.Listed || result.Outcome == index.Noticed, refuseUnknown(result.Err))
+			s.releaseLocks(result.Outcome == index.Listed || result.Outcome == index.Noticed, refuseUnknown(result.Err))
 			v.joinCalls(ctx, stepCommit, []*save{s})
 		})
 	}
@@ -56,9 +56,9 @@ func (v *Volume) confirmMisses(ctx context.Context, saves []*save) []index.Answe
 	}
 	errs := v.index.CompleteNoticedCommits(ctx, batching.Map(small, func(position int) core.Fingerprint { return fingerprints[position] }))
 	answers := v.refreshEntries(ctx, fingerprints)
-	for rank, position := range small {
-		if errs[rank] != nil && errors.Is(answers[position].Err, core.ErrContentMissing) {
-			answers[position].Err = refuseUnknown(errs[rank])
+	for itemIndex, position := range small {
+		if errs[itemIndex] != nil && errors.Is(answers[position].Err, core.ErrContentMissing) {
+			answers[position].Err = refuseUnknown(errs[itemIndex])
 		}
 	}
 	return answers

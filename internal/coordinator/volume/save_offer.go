@@ -23,7 +23,7 @@ func (v *Volume) getMaxOfferSize() int64 {
 	return int64(v.config.Content.Store.BlockSize() / blobrpc.MaxCallFraction)
 }
 
-// prepareOffer reports whether s begins with stepOffer. It then has offerNodes, the turn to seal and its reservation.
+// prepareOffer reports whether s begins with stepOffer. It then has offerNodes, the lock to seal and its reservation.
 func (s *save) prepareOffer() bool {
 	if !s.claim.IsStaged || s.job.isBatch || s.isMember || s.size > s.getMaxOfferSize() || !s.upload.IsInMemory() ||
 		s.runningOfferCount.Load() >= maxRunningOffers || s.config.IsReclaimSuspended() ||
@@ -45,7 +45,7 @@ func (s *save) prepareOffer() bool {
 	}
 	s.offerNodes = s.config.Content.ChooseOfferNodes(s.claim.Fingerprint, voters, size)
 	return s.offerNodes != nil && s.checkReserve(s.job.ctx, s.target, s.claim.Fingerprint) == nil &&
-		s.tryReserve() && s.acquireTurn() == nil
+		s.tryReserve() && s.acquireLock() == nil
 }
 
 func (s *save) sendOffer(ctx context.Context) step {
@@ -60,8 +60,8 @@ func (s *save) acceptOffer(offered upload.OfferResult) step {
 		s.runCounts[stepSeal]++
 		return s.acceptSeal(offered.Sealed)
 	}
-	// The save must not wait for a claim while it has the turn.
-	s.endTurns(offered.Listing != nil, nil)
+	// The save must not wait for a claim while it has the lock.
+	s.releaseLocks(offered.Listing != nil, nil)
 	if offered.Listing == nil {
 		s.claim.HasRival = offered.HasRival
 		return stepLookUp

@@ -127,7 +127,7 @@ func (s *save) chooseLane(next step) lane {
 }
 
 func (s *save) finish() {
-	s.endTurns(false, nil)
+	s.releaseLocks(false, nil)
 	switch {
 	case s.reservation == nil:
 	case errors.Is(s.err, core.ErrOutcomeUnknown):

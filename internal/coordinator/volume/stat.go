@@ -80,8 +80,8 @@ func (v *Volume) recordReads(ctx context.Context, links []resolution) {
 	}
 	if len(unrecorded) > 0 {
 		paths := batching.Map(unrecorded, func(link resolution) core.Path { return link.File.Path })
-		for rank, err := range v.sendReads(ctx, paths) {
-			unrecorded[rank].Err = err
+		for resultIndex, err := range v.sendReads(ctx, paths) {
+			unrecorded[resultIndex].Err = err
 		}
 	}
 }

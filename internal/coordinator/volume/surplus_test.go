@@ -27,12 +27,12 @@ func TestCopyKeepsNoCorruptReplicaInPlaceOfASurplusOne(t *testing.T) {
 			acquisition := index.Acquisition{Sealed: core.Content{Size: int64(len(data))}}
 			acquisition.Ref = index.Ref{Fingerprint: sha256.Sum256(data), ID: core.NewID[core.RefID](), Path: "file"}
 			acquisition.Epoch = c.Nodes[0].Endpoint.Epochs().Now()
-			for rank := range 4 {
-				holder := (count + rank%2) % len(c.Nodes)
+			for itemIndex := range 4 {
+				holder := (count + itemIndex%2) % len(c.Nodes)
 				key := blob.Key{Fingerprint: acquisition.Fingerprint, ID: core.NewID[core.BlobID]()}
 				_, err := c.Nodes[holder].Blobs.PutBlock(key, blob.NewRawBlock(data))
 				require.NoError(c, err)
-				if rank == 1 {
+				if itemIndex == 1 {
 					c.corruptReplicas(data, []int{holder})
 				}
 				location := core.Location{Node: c.Nodes[holder].ID(), Blob: key.ID}

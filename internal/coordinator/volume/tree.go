@@ -64,10 +64,10 @@ func (v *Volume) LinkTree(ctx context.Context, target *Target, link TreeLink) (S
 	return outcomes[0].SaveResult, outcomes[0].Err
 }
 
-// RecallTree returns the result of an earlier LinkTree of root with the idempotency key of target, or else absentErr. It
+// GetIdempotentTreeResult returns the result of an earlier LinkTree of root with the idempotency key of target, or else absentErr. It
 // records nothing.
-func (v *Volume) RecallTree(ctx context.Context, target *Target, root core.Fingerprint, absentErr error) (SaveResult, error) {
-	outcome := v.RecallAll(ctx, []Refusal{{Target: *target, Fingerprint: root, Err: errNoEarlierLink}})[0]
+func (v *Volume) GetIdempotentTreeResult(ctx context.Context, target *Target, root core.Fingerprint, absentErr error) (SaveResult, error) {
+	outcome := v.GetIdempotentResults(ctx, []Refusal{{Target: *target, Fingerprint: root, Err: errNoEarlierLink}})[0]
 	switch {
 	case errors.Is(outcome.Err, errNoEarlierLink):
 		return SaveResult{}, absentErr

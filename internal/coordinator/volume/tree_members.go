@@ -68,8 +68,8 @@ func (v *Volume) PutMembers(ctx context.Context, group core.Path, bodies [][]byt
 		}
 	}
 	v.runStagedSaves(ctx, saves...)
-	for rank, s := range saves {
-		evidence[smallPositions[rank]] = s.getMemberEvidence()
+	for itemIndex, s := range saves {
+		evidence[smallPositions[itemIndex]] = s.getMemberEvidence()
 	}
 	batching.ProcessAll(largePositions, maxConcurrentPuts, func(position int) {
 		body := bodies[position]

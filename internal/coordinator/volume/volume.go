@@ -54,7 +54,7 @@ type Volume struct {
 	newUploads streakPredictor
 	// entries holds past answers of the index. A read verifies their replicas, and a link their epoch.
 	entries *lru.Cache[core.Fingerprint, index.Entry]
-	turns   turnTable
+	locks   contentLockTable
 	// runningOfferCount counts the saves in stepOffer.
 	runningOfferCount atomic.Int32
 	// unlistedCount counts the Commits in progress for which their saves do not wait.

@@ -25,8 +25,8 @@ func ProcessPartitions[Item any](items []Item, isSelected func(index int) bool, 
 		}
 		partition := Map(indexes, func(index int) Item { return items[index] })
 		process(partition)
-		for rank, index := range indexes {
-			items[index] = partition[rank]
+		for itemIndex, index := range indexes {
+			items[index] = partition[itemIndex]
 		}
 	}
 	var running sync.WaitGroup

@@ -75,8 +75,8 @@ func (c *Client) CompleteNoticedCommits(ctx context.Context, fingerprints []core
 		}
 	}
 	errs := fsm.ListErrors(calls)
-	for rank, result := range c.CommitAll(ctx, acquisitions) {
-		errs[indexes[rank]] = cmp.Or(errs[indexes[rank]], result.Err)
+	for resultIndex, result := range c.CommitAll(ctx, acquisitions) {
+		errs[indexes[resultIndex]] = cmp.Or(errs[indexes[resultIndex]], result.Err)
 	}
 	return errs
 }

@@ -34,8 +34,8 @@ func TestCompactedHistogramsEvictAtLeastOneFileAndNeverTooMuch(t *testing.T) {
 
 func TestCompactionLeavesTheFirstFileBehindKeptOnesItsOwnRank(t *testing.T) {
 	var histogram namespace.UseHistogram
-	for rank := range namespace.UseRank(100) {
-		histogram = append(histogram, namespace.UsePoint{Rank: rank + 1, Bytes: 1, IsKept: rank < 97})
+	for itemIndex := range namespace.UseRank(100) {
+		histogram = append(histogram, namespace.UsePoint{Rank: itemIndex + 1, Bytes: 1, IsKept: itemIndex < 97})
 	}
 	require.EqualValues(t, 98, histogram.Compact(98, 10).Compact(98, 3).FindCutoff(2))
 }

@@ -126,7 +126,7 @@ func Open(config Config) (*Store, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.cancel = cancel
 	s.disks.Start()
-	s.startUpkeep(ctx, s.segmentCollector, func(ctx context.Context) { s.segments.adoptSegments(ctx, unscanned) })
+	s.startMaintenance(ctx, s.segmentCollector, func(ctx context.Context) { s.segments.adoptSegments(ctx, unscanned) })
 	s.background.Go(func() { (&compressor{mounts: s.mountTable}).run(ctx) })
 	return s, nil
 }
@@ -147,11 +147,11 @@ func (s *Store) recoverState() (unscanned []uint64, err error) {
 }
 
 func (s *Store) startDisk(m *mount) {
-	s.startUpkeep(m.disk.Context(), newCollector(m, m.extents, s.readerTable), m.extents.watchExtents)
+	s.startMaintenance(m.disk.Context(), newCollector(m, m.extents, s.readerTable), m.extents.watchExtents)
 }
 
-// startUpkeep runs the background work of a collector's mount until ctx ends. adoptExtents closes extentsAdopted.
-func (s *Store) startUpkeep(ctx context.Context, c *collector, adoptExtents func(context.Context)) {
+// startMaintenance runs the background work of a collector's mount until ctx ends. adoptExtents closes extentsAdopted.
+func (s *Store) startMaintenance(ctx context.Context, c *collector, adoptExtents func(context.Context)) {
 	m := c.mount
 	startAfter := func(ready <-chan struct{}, run func(context.Context)) {
 		s.background.Go(func() {

@@ -36,8 +36,8 @@ func (r *replica) executeAwaitedCommands(
 	for index := range results {
 		results[index].IsMisrouted = true
 	}
-	for rank, index := range awaited.proposedIndexes {
-		results[index] = submitted.results[rank]
+	for itemIndex, index := range awaited.proposedIndexes {
+		results[index] = submitted.results[itemIndex]
 	}
 	return results, &awaited.leaderTime
 }

@@ -84,8 +84,8 @@ func (d *Downloader) fetchSmall(ctx context.Context, contents []core.Content, bl
 		}
 	}
 	batching.ProcessAll(packs, maxConcurrentPacks, func(pack smallPack) {
-		for rank, encoded := range d.requestPack(ctx, pack, contents) {
-			position := pack.positions[rank]
+		for resultIndex, encoded := range d.requestPack(ctx, pack, contents) {
+			position := pack.positions[resultIndex]
 			blocks[position] = d.decodeSmall(contents[position], encoded)
 		}
 	})
@@ -96,8 +96,8 @@ func (d *Downloader) fetchSmall(ctx context.Context, contents []core.Content, bl
 func (d *Downloader) requestPack(ctx context.Context, pack smallPack, contents []core.Content) [][]byte {
 	keys := batching.Map(pack.positions, func(position int) blob.Key {
 		replicas := contents[position].Replicas
-		rank := slices.IndexFunc(replicas, func(replica core.Location) bool { return replica.Node == pack.node })
-		return blob.Key{Fingerprint: contents[position].Fingerprint, ID: replicas[rank].Blob}
+		replicaIndex := slices.IndexFunc(replicas, func(replica core.Location) bool { return replica.Node == pack.node })
+		return blob.Key{Fingerprint: contents[position].Fingerprint, ID: replicas[replicaIndex].Blob}
 	})
 	ctx, cancel := context.WithTimeout(ctx, hedge.MaxDelay)
 	defer cancel()

@@ -40,8 +40,8 @@ func (s *codedStream) rebuildPlaceholders(ctx context.Context, content core.Cont
 		return Sealed{}, false
 	}
 	targets := map[int]core.NodeID{}
-	for rank, node := range nodes {
-		targets[missing[rank]], hostNames = node, append(hostNames, u.Placer.GetRegisteredHost(node))
+	for itemIndex, node := range nodes {
+		targets[missing[itemIndex]], hostNames = node, append(hostNames, u.Placer.GetRegisteredHost(node))
 	}
 	if nodes = slices.Concat(kept, nodes); !s.canAcknowledgeHosts(nodes, hostNames) {
 		return Sealed{}, false

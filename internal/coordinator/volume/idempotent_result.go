@@ -20,15 +20,15 @@ type Refusal struct {
 	Err       error
 }
 
-// RecallSave returns the result of an earlier attempt with the idempotency key of target. If there is none, it records
+// GetIdempotentResult returns the result of an earlier attempt with the idempotency key of target. If there is none, it records
 // refusal as the result, so that no delayed attempt applies, and returns it.
-func (v *Volume) RecallSave(ctx context.Context, target Target, refusal error) (SaveResult, error) {
-	outcome := v.RecallAll(ctx, []Refusal{{Target: target, Err: refusal}})[0]
+func (v *Volume) GetIdempotentResult(ctx context.Context, target Target, refusal error) (SaveResult, error) {
+	outcome := v.GetIdempotentResults(ctx, []Refusal{{Target: target, Err: refusal}})[0]
 	return outcome.SaveResult, outcome.Err
 }
 
-// RecallAll is RecallSave for each of refusals.
-func (v *Volume) RecallAll(ctx context.Context, refusals []Refusal) []SaveOutcome {
+// GetIdempotentResults is GetIdempotentResult for each of refusals.
+func (v *Volume) GetIdempotentResults(ctx context.Context, refusals []Refusal) []SaveOutcome {
 	outcomes := make([]SaveOutcome, len(refusals))
 	var calls []*namespace.LinkCall
 	var positions []int
@@ -41,9 +41,9 @@ func (v *Volume) RecallAll(ctx context.Context, refusals []Refusal) []SaveOutcom
 			calls, positions = append(calls, refusal.buildCall(v.epochs.Now())), append(positions, position)
 		}
 	}
-	for rank, recorded := range v.namespace.LinkAll(ctx, calls) {
-		outcome := &outcomes[positions[rank]]
-		if outcome.Err = refusals[positions[rank]].interpretResult(&recorded); outcome.Err == nil {
+	for resultIndex, recorded := range v.namespace.LinkAll(ctx, calls) {
+		outcome := &outcomes[positions[resultIndex]]
+		if outcome.Err = refusals[positions[resultIndex]].interpretResult(&recorded); outcome.Err == nil {
 			outcome.SaveResult = newSaveResult(&recorded)
 		}
 	}
