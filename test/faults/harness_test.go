@@ -257,11 +257,11 @@ func TestSoak(t *testing.T) {
 	if *soakFaultCount == 0 {
 		t.Skip("run `make soak`")
 	}
-	general := slices.Concat(processFaults, networkFaults, diskFaults, topologyFaults,
+	general := slices.Concat(processFaults, powerFaults, networkFaults, diskFaults, topologyFaults,
 		addressFaults, twinFaults, directoryFaults, placementFaults, commandFaults)
 	choices := slices.Concat(slices.Repeat(general, 4),
 		listStepFaults(killCoordinator, killIndexLeader, killCallee, delayPastFence))
-	choicesWithDisks := slices.Concat(processFaults, networkFaults, slices.Repeat(bulkDiskFaults, 3))
+	choicesWithDisks := slices.Concat(processFaults, powerFaults, networkFaults, slices.Repeat(bulkDiskFaults, 3))
 	for index := range *soakClusterCount {
 		seed := *firstSeed + uint64(index)
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 const longestPeerTimeout = 30 * time.Second
 
 var processFaults = []fault{
-	{"kill", (*harness).killNode},
+	{"kill", func(h *harness) { h.crashNode((*testcluster.Node).Kill) }},
 	{"pause", func(h *harness) { h.pauseNode(h.holdFault) }},
 	{
 		"pause past every timeout", func(h *harness) {
@@ -33,9 +33,20 @@ var processFaults = []fault{
 	{"clock jump backward", func(h *harness) { h.shiftClock(-1) }},
 }
 
-func (h *harness) killNode() {
+// powerFaults also discard the writes that a node has not synced.
+var powerFaults = []fault{
+	{"power cut", func(h *harness) { h.crashNode((*testcluster.Node).CutPower) }},
+	{"power cut of all", func(h *harness) {
+		for _, node := range h.Nodes {
+			node.CutPower()
+		}
+		h.StartNodes()
+	}},
+}
+
+func (h *harness) crashNode(crash func(*testcluster.Node)) {
 	victim := h.chooseVictim()
-	victim.Kill()
+	crash(victim)
 	h.holdFault()
 	h.load.WaitForWrites(10)
 	victim.Start()
