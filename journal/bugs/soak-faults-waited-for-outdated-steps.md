@@ -24,3 +24,7 @@
 - **Why the third hid:** A save makes no offer while the index shards have fewer voters in total than the cluster has members, and
   an offer that times out falls back to `content.Put`. The fault passed once in 2.4 s on 14 nodes, and once in 301 s on 9.
 - **Tests:** `TestSoak`. All 40 combinations of a step and an action also passed in sequence, on 9 and on 14 nodes.
+- **After the fixes:** Seeds 93001 to 93017 ran 485 faults on 17 clusters, and all passed. Of them, 3 had 9 nodes, 2 had 14,
+  and 2 used `--disk`.
+- **A gap beside it:** The soak injected no power cut, only kills. With the two new faults alone (`-fault power`), seeds 93101 to
+  93103, 93105 and 93106 ran 80 on clusters of 4 to 14 nodes, and all passed.
