@@ -116,7 +116,7 @@ func (p *planInput) planRelocation(voters []core.Member) (action, bool) {
 		return action{}, false
 	}
 	p.group = p.fillGroup(*p.destination, len(voters))
-	candidate, hasCandidate := p.chooseCandidate(voters, voters)
+	candidate, hasCandidate := p.chooseCandidate(voters, voters, len(voters))
 	return action{operation: addLearner, node: candidate.ID, isOptional: true}, hasCandidate && p.isInGroup(candidate)
 }
 

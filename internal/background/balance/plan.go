@@ -121,7 +121,7 @@ func (p *planInput) planAction() action {
 		return p.planLearner(learners[0], voters, target)
 	}
 	p.meanCounts = p.computeMeanCounts()
-	candidate, hasCandidate := p.chooseCandidate(kept, voters)
+	candidate, hasCandidate := p.chooseCandidate(kept, voters, target)
 	switch isShort := countHosts(kept) < target; {
 	case isShort && hasCandidate && len(voters) >= minimum && countHosts(kept) == len(voters):
 		p.isGrowing = true
@@ -264,8 +264,11 @@ func (p *planInput) getLoad(member core.Member) int {
 // chooseCandidate returns the best node for a new replica, on a host that none of kept is on. It avoids the hosts of
 // the other voters that run, because a move within a host needs a joint configuration. A relocation reaches the
 // leader's zone last, because a candidate there may displace the leader.
-func (p *planInput) chooseCandidate(kept, voters []core.Member) (core.Member, bool) {
-	return p.chooseCandidateFunc(kept, voters, func(member core.Member) bool { return !p.keepsWorstVoter(voters, member) })
+func (p *planInput) chooseCandidate(kept, voters []core.Member, target int) (core.Member, bool) {
+	return p.chooseCandidateFunc(kept, voters, func(member core.Member) bool {
+		displacesNoVoter := len(voters) < target && !hasSiteMajority(append(slices.Clip(voters), member))
+		return displacesNoVoter || !p.keepsWorstVoter(voters, member)
+	})
 }
 
 // chooseCandidateFunc is chooseCandidate among the members that isEligible accepts.

@@ -38,3 +38,15 @@ func TestVotersSpreadOverSitesAndTheirZones(t *testing.T) {
 		}
 	}
 }
+
+// A shard has five voters if the hosts of the absent site were not all declared dead at once.
+func TestShardBesideADeadSiteGrowsToSixVotersWithoutASiteMajority(t *testing.T) {
+	p := parseEvenPlanInput(t, "voter site=a,voter site=a,spare site=a,spare site=a,voter site=b,voter site=b,"+
+		"voter dead site=c,spare dead site=c,spare dead site=c")
+	p.applyAllActions(t)
+	voterCounts := map[string]int{}
+	for _, node := range p.listNodes() {
+		voterCounts[p.members[node].Site]++
+	}
+	require.Equal(t, map[string]int{"a": 3, "b": 2, "c": 1}, voterCounts)
+}
