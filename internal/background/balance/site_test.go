@@ -43,6 +43,10 @@ func TestVotersSpreadOverSitesAndTheirZones(t *testing.T) {
 func TestShardBesideADeadSiteGrowsToSixVotersWithoutASiteMajority(t *testing.T) {
 	p := parseEvenPlanInput(t, "voter site=a,voter site=a,spare site=a,spare site=a,voter site=b,voter site=b,"+
 		"voter dead site=c,spare dead site=c,spare dead site=c")
+	for id, member := range p.members {
+		member.Address = member.Host // A dead member without an address is displaced, and cannot return.
+		p.members[id] = member
+	}
 	p.applyAllActions(t)
 	voterCounts := map[string]int{}
 	for _, node := range p.listNodes() {
