@@ -16,12 +16,13 @@ Results are from [the last run on 400 hosts](full-size.md#the-final-code-beside-
 | Fill: 200,000 files/s after a minute | 26,000 | **Missed:** 70,000. On other VMs an earlier build made 99,000, and e0dbde8 39,000. | [Shared entries, and fewer splits of the index](scattered-batches.md); [a quicker spread](quick-spread.md) | A file takes 1.7 ms in the nodes and 1.0 outside them, so 400 cores cannot exceed 150,000. |
 | No election at a steady peak | 239; 56; 144 a minute | **Missed:** 50; 146; 67 | [A doubling delay](slow-hosts.md#relapses); [a sum of the lateness](slow-hosts.md#noisy-neighbors) | Some VMs lose half of their time for a minute, and handing their shards over is right. The [quicker verdict](stolen-time.md) accepts more elections for a shorter tail. |
 
-These are of d21f2c43 on 12 nodes of one 32-core VM, [alternating with e0dbde8](../docs/performance.md#small-saves). The host was busy during the runs of the first two rows, above all the second of each.
+These are of d21f2c43 on 12 nodes of one 32-core VM, [alternating with e0dbde8](../docs/performance.md#small-saves). The first two rows are of 3c491b8d, and their VM waited 28 s of CPU time for its host in 488 s.
+In earlier runs of d21f2c43 it waited 1,507 s in 505 s, and the four figures were 3.0, 4.3, 3.4; 0.84, 1.3, 0.82; 2.6, 4.0, 4.2; 4.1, 5.4, 5.6, against 2.5, 3.4, 2.6; 0.86, 1.1, 0.88; 2.8, 4.4, 3.1; 4.4, 6.6, 4.3 for e0dbde8.
 
 | Goal | e0dbde8 | Result | Designs built against its largest cost | What stands in the way |
 |---|---|---|---|---|
-| CPU for a save; a read: 1.2; 0.4 ms | 2.5, 3.4, 2.6; 0.86, 1.1, 0.88 | **Missed, and saves cost a quarter more:** 3.0, 4.3, 3.4; 0.84, 1.3, 0.82 | Offers; the [chain of witnesses](witness-chain.md); [hints of replicas](replica-hints.md) | Six voters apply a link and a ref. Resolving the path takes 6 of a read's 6.4 frames. |
-| One client, a duplicate; a new file: 1.6; 2.5 ms | 2.8, 4.4, 3.1; 4.4, 6.6, 4.3 | **Missed:** 2.6, 4.0, 4.2; 4.1, 5.4, 5.6 | Offers; [bytes in the entry](round-trips.md) | The link alone takes 2.0 to 2.3 ms. |
+| CPU for a save; a read: 1.2; 0.4 ms | 2.4, 2.3, 2.3; 0.81, 0.81, 0.79 | **Missed, and saves cost 16 to 31% more:** 3.1, 2.7, 2.6; 0.75, 0.77, 0.83 | Offers; the [chain of witnesses](witness-chain.md); [hints of replicas](replica-hints.md) | Six voters apply a link and a ref. Resolving the path takes 6 of a read's 6.4 frames. |
+| One client, a duplicate; a new file: 1.6; 2.5 ms | 2.3, 2.6, 2.5; 3.6, 3.9, 3.6 | **Missed:** 2.3, 2.6, 2.4; 3.5, 3.9, 3.6 | Offers; [bytes in the entry](round-trips.md) | The link alone takes 2.0 to 2.3 ms. |
 | `put -r`: 0.2 of the CPU time of 704c5f7 | New 0.53 to 0.54; duplicates 0.61 to 0.65 | **Missed, and worse for new files:** 0.61 to 0.66; 0.59 to 0.62 | [The write-back table](write-back-table.md); [duplicates without reads](duplicate-margin.md) | Applying on six voters is 31%, and compression 12%, which together exceed the goal. |
 | Small reads: 2x the best peer | 1.5, in an earlier run | **Missed:** 1.77; 1.84; 1.75, over MinIO | Those of a read's CPU time | |
 | p99 beside `rm -r` of a million paths: 2x | 30, in an earlier run | **Missed:** 2.4; 2.3; 2.8 on 8 nodes | [Pacing, and short entries](bulk-deletes.md) | 16 to 20 ms remain even with short entries. Checkpoints and compactions are suspected. |
