@@ -199,6 +199,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [The race detector in CI](race-detector.md)
 - [Finding flaky tests](flaky-tests.md)
 - [Independent check of the promises](promise-check.md)
+- [The regression check of version 5](regression-check.md)
 - [A check of the build caches and the mount](cache-check.md)
 - [A reading of the code that can lose data](code-review.md)
 - Verdicts on suspected bugs: [writes](verdicts-writes.md), [content](verdicts-content.md), [recovery](verdicts-recovery.md),

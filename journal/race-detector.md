@@ -78,6 +78,8 @@ That needs a runner.
 | A wrapper for `go test -exec`, with 8 packages and 8 tests of each at once | 88 minutes of CPU on an overloaded VM, and no data race. With a third of a core, `TestMissingBlobsAreFoundAmongThousands`, which runs in real time, exceeded a shard call's 10 s. |
 | `scripts/test-race`: one list of all tests, and one process for each core | Kept. No test has to share its CPU. It reported a race that we planted. |
 
+The first complete run of that script took about 6 minutes beside other work, and found no race. One test failed through [a bug of the balancer](bugs/shard-beside-a-dead-site-kept-five-voters.md).
+
 Alone in its process, a test of `backup` crashed with "receive on synctest channel from outside bubble". The Go client created its shared zstd decoder on first use, so the decoder's
 channel belonged to the first bubble that read a file. In a whole package, some earlier test had created it outside a bubble. The decoder is now created with the package.
 
