@@ -14,6 +14,6 @@ The reproductions of e20d869's bugs are 135 scripts outside the project. Each ru
 | Other checks | Result |
 |---|---|
 | The upgrades from all four releases | All passed once. A second run showed [a diverged replica](bugs/replica-diverged-after-an-upgrade-from-format-1.md). |
-| The [tenth check](promise-check.md#tenth-check), again on 21de5b3e, the last change of the product | 20 of 20 scenarios passed, with 123,059 operations and 183 faults. |
+| The [tenth check](promise-check.md#tenth-check), again on 21de5b3e | 20 of 20 scenarios passed, with 123,059 operations and 183 faults. |
 | The 81 unit tests that were new or changed since d9c44d8c, 30 times each | All passed. One further test had [failed in 14 of 100 runs](bugs/shard-beside-a-dead-site-kept-five-voters.md). |
 | [Seeds and mutations](simulation-findings.md#seeds-from-5000001-at-version-5), [the soak](bugs/soak-faults-waited-for-outdated-steps.md) and [the race detector](race-detector.md) | See their entries. |

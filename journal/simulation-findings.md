@@ -247,7 +247,7 @@ Each batch of 500 ran on the newest commit, from d9c44d8c to b5049739. A seed to
 | 5000001 to 5003500 | d9c44d8c, 8b5b7f30, 24b496cd, aa40a6b6, 8cf684f2, 6bb6899e, dddcb7b7 | Three, below |
 | 5003501 to 5004500 | f36613d8, 849ea90e | None. Five were killed at about 10 GB for lack of memory, and passed alone. |
 | 5004501 to 5006000 | 43d6cd14, b5049739, which have all three fixes | None |
-| 5006001 to 5010000 | 22626479, 24fefb82, 3c491b8d, 66a2f3c7 | 5009863, in which [a site got a majority of the voters](bugs/site-got-a-majority-of-voters.md). **It is not fixed.** 22 were killed for lack of memory, and passed alone. |
+| 5006001 to 5010000 | 22626479, 24fefb82, 3c491b8d, 66a2f3c7 | 5009863, in which [a site got a majority of the voters](bugs/site-got-a-majority-of-voters.md). It passes with the fix. 22 were killed for lack of memory, and passed alone. |
 
 | Seed | Defect of the product |
 |---|---|

@@ -1,11 +1,14 @@
 # A site got a majority of a shard's voters
 
-**Open. Found by** seed 5009863 of the simulation, on 3c491b8d and on 66a2f3c7. It was the only such failure in the 8,000 seeds that have outages of a site. No release has sites.
+**Found by** seed 5009863 of the simulation, on 3c491b8d and on 66a2f3c7. It was the only such failure in the 8,000 seeds that have outages of a site. No release has sites.
 
 **Symptom.** Three seconds after a site was declared dead, an index shard had four voters in one remaining site and two in the other. That site could then commit alone, so its
 destruction could lose writes. The seed lost nothing.
 
-**Suspected cause.** The shard was changing its voters when the site stopped. The [rule that keeps a dead voter](../zone-outage.md#the-voters) does not apply if a site already has a majority, as
-it may have with five or seven voters. We have not confirmed that.
+**Cause.** Three hosts of the site were declared dead 0.4 s before the fourth. Meanwhile the target was five voters, so the shard removed its worst of six, which was on that suspect host. The
+[rule against a site's majority](../zone-outage.md#the-voters) kept only dead voters. The shard then had three and two, and the rule does not apply once a site has a majority. Our first guess, that a move had left
+such a majority before the outage, was wrong.
 
-**Test.** `make replay SEED=5009863` on those commits.
+**Fix.** The rule keeps suspect voters too.
+
+**Test.** `TestSuspectVoterStaysIfItsRemovalGivesASiteAMajority`, and the seed.

@@ -6,11 +6,11 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// A site with a majority of a shard's voters can acknowledge writes that no other site has. In three or more sites, a dead voter
+// A site with a majority of a shard's voters can acknowledge writes that no other site has. In three or more sites, an absent voter
 // that may return therefore stays if its replacement or its removal would create such a majority. See journal/zone-outage.md.
 
 func mayReturn(member core.Member) bool {
-	return member.Liveness == core.Dead && member.Role == core.Active && !member.IsDisplaced()
+	return member.Liveness != core.Alive && member.Role == core.Active && !member.IsDisplaced()
 }
 
 // keepsWorstVoter reports whether the worst voter must stay, after added have joined voters.

@@ -39,10 +39,9 @@ func TestVotersSpreadOverSitesAndTheirZones(t *testing.T) {
 	}
 }
 
-// A shard has five voters if the hosts of the absent site were not all declared dead at once.
-func TestShardBesideADeadSiteGrowsToSixVotersWithoutASiteMajority(t *testing.T) {
-	p := parseEvenPlanInput(t, "voter site=a,voter site=a,spare site=a,spare site=a,voter site=b,voter site=b,"+
-		"voter dead site=c,spare dead site=c,spare dead site=c")
+// countVotersBySite applies all actions to the nodes of text, of which the dead ones may return.
+func countVotersBySite(t *testing.T, text string) map[string]int {
+	p := parseEvenPlanInput(t, text)
 	for id, member := range p.members {
 		member.Address = member.Host // A dead member without an address is displaced, and cannot return.
 		p.members[id] = member
@@ -52,5 +51,19 @@ func TestShardBesideADeadSiteGrowsToSixVotersWithoutASiteMajority(t *testing.T) 
 	for _, node := range p.listNodes() {
 		voterCounts[p.members[node].Site]++
 	}
-	require.Equal(t, map[string]int{"a": 3, "b": 2, "c": 1}, voterCounts)
+	return voterCounts
+}
+
+// A shard has five voters if the hosts of the absent site were not all declared dead at once.
+func TestShardBesideADeadSiteGrowsToSixVotersWithoutASiteMajority(t *testing.T) {
+	require.Equal(t, map[string]int{"a": 3, "b": 2, "c": 1}, countVotersBySite(t,
+		"voter site=a,voter site=a,spare site=a,spare site=a,voter site=b,voter site=b,"+
+			"voter dead site=c,spare dead site=c,spare dead site=c"))
+}
+
+// The target is five voters while one host of the absent site is only suspect.
+func TestSuspectVoterStaysIfItsRemovalGivesASiteAMajority(t *testing.T) {
+	require.Equal(t, map[string]int{"a": 3, "b": 2, "c": 1}, countVotersBySite(t,
+		"voter site=a,voter site=a,voter site=a,spare site=a,voter site=b,voter site=b,"+
+			"voter suspect site=c,spare dead site=c,spare dead site=c"))
 }
