@@ -53,6 +53,8 @@ loses nothing. Zones have no such rule, since a save there is not promised to be
 
 ## Checks
 
+`TestFragmentsReturnToTheirZone` then failed in 40 of 120 runs. It expected the fragments back once `status` had no problem, but the code for two zones is none. It now waits up to 10 minutes for the usual code.
+
 | Check | Result |
 |---|---|
 | Twelve processes in three sites, and in three zones: one is stopped until no entry lists it, and a second is destroyed before it starts again | Before the fix, both lost files. With it, 10 of 10 runs of each read all. |

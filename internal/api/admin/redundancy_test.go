@@ -230,7 +230,7 @@ func TestFragmentsReturnToTheirZone(t *testing.T) {
 	assignZone := func(config *node.Config) { config.Zone = fmt.Sprint(config.Host[len("host-")] % 3) }
 	runWithSamples(t, func(t *testing.T, f *fixture) {
 		require.True(t, f.fetchRedundancy().SchemeSurvivesZoneLoss)
-		zone := []int{2, 5}
+		zone, usualScheme := []int{2, 5}, f.fetchStorage("large").Scheme
 		for _, position := range zone {
 			f.StopNode(position)
 		}
@@ -243,6 +243,8 @@ func TestFragmentsReturnToTheirZone(t *testing.T) {
 		}
 		f.WaitUntilReady()
 		f.waitForProblems()
+		// The code for two zones survives the loss of any zone, so it is no problem, and is replaced in the background.
+		require.Eventually(t, func() bool { return f.fetchStorage("large").Scheme == usualScheme }, 10*time.Minute, time.Second)
 		require.Subset(t, f.fetchStorage("large").Hosts, []string{"host-2", "host-5"})
 	}, assignZone)
 }
