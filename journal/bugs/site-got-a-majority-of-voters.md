@@ -12,3 +12,14 @@ such a majority before the outage, was wrong.
 **Fix.** The rule keeps suspect voters too.
 
 **Test.** `TestSuspectVoterStaysIfItsRemovalGivesASiteAMajority`, and the seed.
+
+## What remains
+
+**Open.** A model that read the fix named two more ways, and the balancer's planner showed both. In each, one host of the absent site is alive, so the target is five voters. No seed or cluster has shown them.
+
+| Voters by site | Steps |
+|---|---|
+| 3, 2, 1, of which the last is alive and lags | It is removed, which leaves 3 and 2 until a voter there has caught up. |
+| 3, 3, 0 | One is removed before the returned host is added. |
+
+To refuse every removal that creates a majority would leave a cluster at 3, 3, 0 if its third site has only one host for good. The fix probably has to add the voter before it removes one, and keep a lagging one.
